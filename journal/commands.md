@@ -38,6 +38,8 @@ own its commands. Two things are already certain to happen: its packets reach it
 | `crates/tools/cli/tests/processes/mailboxes.rs` | The CLI and the API on real servers, through crashes of servers and of the vehicle |
 | `crates/protocol/vehicle/tests/protocol/inbox.rs` | The inbox against replays, forged senders, power cuts and a narrow path |
 | `testing/reproductions/mailboxes/` | A record of what senders were told and vehicles were handed, while real servers fail. Also the time to queue for a whole fleet |
+| The drill, with `[commands]` | `smoke`, `trap`, `disks`, `keys` and `churn` send, repeat and cancel commands. `check/tests/histories/mail.rs` plants each fault that its judge must catch |
+| `testing/fuzz` | `envelope`, `replies-to-inbox` and `to-mailbox`. The first two also assert that only what was signed is trusted, and none is handed over twice |
 | `testing/models/protocol/commands.vp` | The signatures, with every server in an attacker's hands |
 | `firmware/check`, `examples/python/check` | The tracker in QEMU through resets, and a second implementation of the specification |
 
@@ -45,7 +47,7 @@ own its commands. Two things are already certain to happen: its packets reach it
 
 - The goal of a million queued in a minute is not shown. `whole_fleet.py` took 71 s with a debug build, on a machine that had four times more work than cores.
   Reports' p99 went from 60 to 85 ms, but only 100 vehicles were reporting. Each command costs one signature and one check of it.
-- The drill and the audit send no commands.
+- In the drill, only vehicles of their own take commands, and events that name vehicles do not touch those. An inbox for each of the fleet's would triple the driver's memory.
 - Each checkpoint encodes all of its shard's mailboxes again, which is why they are held to 32 MiB.
 - Vehicles do not learn of a sender's revocation. Only servers enforce it.
 - A return to snapshots that nobody announces does not hold commands. The vehicle's own record still stops a repeat.

@@ -23,6 +23,7 @@ mod events;
 mod group;
 mod host;
 mod logbook;
+mod mail;
 mod names;
 mod needs;
 mod network;

@@ -10,6 +10,7 @@ mod event;
 mod fleet;
 mod keys;
 mod link;
+mod mail;
 mod payload;
 mod roster;
 mod servers;
@@ -27,6 +28,7 @@ pub use cluster::{Cluster, Site};
 pub use event::{Action, ClockOf, Disk, Event, JunkKind, SlowNet, StopHow};
 pub use fleet::{Arrivals, Group, QueryStream, Vehicle, VehicleFilter};
 pub use link::{Link, LinkOverride};
+pub use mail::Mail;
 pub use payload::{Bucket, Content, FIRST_URGENT_COUNTER, PayloadBuffer, payload_owner};
 pub use servers::{ServerName, Servers};
 pub use timeline::{Newest, Phase, Run, Step, Target, Timeline};
@@ -51,6 +53,8 @@ pub struct Workload {
     pub wan: Option<Wan>,
     pub groups: Vec<Group>,
     pub queries: Vec<QueryStream>,
+    /// Present if commands are sent to vehicles.
+    pub mail: Option<Mail>,
     pub events: Vec<Event>,
     /// The file's text, which a record keeps so that it can be judged alone.
     pub source: String,
@@ -96,12 +100,18 @@ impl Workload {
                 .transpose()?,
             groups: Vec::new(),
             queries: Vec::new(),
+            mail: None,
             events: Vec::new(),
             source: source.to_owned(),
         };
         workload.groups = Group::parse_all(&mut keys)?;
         workload.queries = keys.tables("query", |keys| QueryStream::parse(keys, &workload))?;
         workload.events = keys.tables("event", |keys| Event::parse(keys, &workload))?;
+        let mail = |keys: &mut Keys| Mail::parse(keys, &workload);
+        workload.mail = keys
+            .has("commands")
+            .then(|| keys.table("commands", mail))
+            .transpose()?;
         keys.finish()?;
         roster::resolve(&workload)?;
         Ok(workload)

@@ -24,6 +24,12 @@ pub enum Check {
     NoAmplification,
     AllAcknowledged,
     NoSurprises,
+    // These come last, since only a workload with `[commands]` has them.
+    CommandsKept,
+    CommandsTrue,
+    CommandsInOrder,
+    CommandsCancelled,
+    CommandsEnd,
 }
 
 const SAVED: &str = "Acknowledged means saved";
@@ -33,10 +39,11 @@ const KEYS: &str = "Any server takes a current key, and none an old one";
 const ORDER: &str = "A query returns reports in order, with no gaps";
 const HARMLESS: &str = "Nobody gets back more than they sent";
 const FINISHED: &str = "The run finishes";
+const COMMANDS: &str = "A vehicle gets each command in order, until it is done, and never after";
 
 /// Each check with its promise, what it asserts, and the evidence that it counts.
 #[rustfmt::skip]
-const CHECKS: [(Check, &str, &str, &str); 12] = [
+const CHECKS: [(Check, &str, &str, &str); 17] = [
     (Check::ReadBack, SAVED, "a query has every report acknowledged before it", "answers"),
     (Check::OnDisks, SAVED, "3 disks in 2 sites hold the right bytes", "sessions on surveyed disks"),
     (Check::TrueAcks, SAVED, "acks match the bytes sent, and never go back", "acks"),
@@ -49,6 +56,11 @@ const CHECKS: [(Check, &str, &str, &str); 12] = [
     (Check::NoAmplification, HARMLESS, "replies are no longer than what they answer", "exchanges"),
     (Check::AllAcknowledged, FINISHED, "every report is acknowledged in time", "reports"),
     (Check::NoSurprises, FINISHED, "no server exits, and every command ends", "servers watched"),
+    (Check::CommandsKept, COMMANDS, "a mailbox has every command accepted before", "commands looked for"),
+    (Check::CommandsTrue, COMMANDS, "states and results are true, and never go back", "states told"),
+    (Check::CommandsInOrder, COMMANDS, "each is handed over as signed, in turn, and once", "commands handed over"),
+    (Check::CommandsCancelled, COMMANDS, "none is handed over once cancelled, replaced or expired", "commands ended undone"),
+    (Check::CommandsEnd, COMMANDS, "every one is accepted, and ends in time", "commands signed"),
 ];
 
 #[derive(Clone, Debug, Serialize)]

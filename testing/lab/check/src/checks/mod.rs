@@ -5,6 +5,7 @@ mod amplification;
 mod any_server;
 mod finding;
 mod finished;
+mod mail;
 mod nonces;
 mod old_keys;
 mod once;
@@ -66,12 +67,18 @@ impl Evidence {
         let Self {
             mut findings,
             vehicles,
-            nonces,
+            mut nonces,
             epochs,
         } = self;
+        nonces.replies_to_inboxes(context.notes);
         nonces.conclude(context, &mut findings);
         epochs.conclude(context, &mut findings);
         finished::check_run(context, vehicles, &mut findings);
-        findings.into_list()
+        mail::check(context, &mut findings);
+        let mut findings = findings.into_list();
+        if context.workload.mail.is_none() {
+            findings.truncate(Check::CommandsKept as usize);
+        }
+        findings
     }
 }

@@ -18,7 +18,7 @@ use super::{Check, Findings, finding::Victim};
 use crate::{
     context::RunContext,
     history::History,
-    record::{Attack, Datagram, Item, Nonce, Seal, Seen, Time},
+    record::{Attack, Datagram, Item, Mail, Nonce, Note, Seal, Seen, Time},
 };
 
 /// Every sealed datagram, in a pile that its nonce's range chooses, so that the piles can be
@@ -70,6 +70,20 @@ impl Sealed {
         for item in attacks {
             if let Attack::Answered(datagram) = &item.what {
                 self.add(item.at, ATTACKER, datagram);
+            }
+        }
+    }
+
+    /// Those vehicles are not the fleet's, so a failure names none.
+    pub(super) fn replies_to_inboxes(&mut self, notes: &[Note]) {
+        for note in notes {
+            if let Note::Mail {
+                at,
+                what: Mail::Replied { datagram, .. },
+                ..
+            } = note
+            {
+                self.add(*at, ATTACKER, datagram);
             }
         }
     }

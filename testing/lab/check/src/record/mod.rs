@@ -3,6 +3,7 @@
 //! A record is a directory that holds `workload.toml`, and two files for each thread that wrote to it:
 //! `NAME.stream` for what happens by the million, and `NAME.notes`, in JSON lines, for what is rare.
 
+mod mail;
 mod note;
 mod observation;
 mod reader;
@@ -10,17 +11,17 @@ mod stream;
 mod time;
 mod writer;
 
+pub use mail::{Digest, Mail, Standing};
 pub use note::{DiskTotals, LinkTotals, Note, QueueTotals, Usage, WanTotals};
 pub use observation::{
     Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned,
-    Seal, Seen,
+    Seal, Seen, digest,
 };
 pub use reader::{Contents, Unreadable};
 pub use stream::Item;
 pub use time::Time;
 pub use writer::Writer;
 
-pub(crate) use observation::digest;
 pub(crate) use reader::Record;
 pub(crate) use stream::{Lane, PARTS};
 

@@ -42,6 +42,14 @@ pub enum Note {
         how: String,
     },
     Usage(Usage),
+    /// `vehicle` is one of those in `[commands]`. Notes of this kind are written in order of time.
+    Mail {
+        at: Time,
+        vehicle: u32,
+        what: super::Mail,
+    },
+    /// The workload's commands were left out, since the group stays on a release that has none.
+    NoMail,
     /// How far a driver fell short of its vehicles, beyond the lag of their reports: the longest that it put off a
     /// backlog's packet or a hello, and the datagrams that its router had no time for.
     Strain {

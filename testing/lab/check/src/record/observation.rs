@@ -117,6 +117,7 @@ impl Datagram {
     pub fn new(payload: &[u8]) -> Self {
         let seal = match wire::Datagram::parse(payload) {
             Ok(wire::Datagram::Ack(ack)) => Seal::Ack(ack.nonce.to_bytes()),
+            Ok(wire::Datagram::Mail(reply)) => Seal::Ack(reply.nonce.to_bytes()),
             Ok(wire::Datagram::Welcome(welcome)) => Seal::Welcome(
                 *welcome
                     .ephemeral()
@@ -255,6 +256,6 @@ pub enum AttackKind {
 }
 
 /// Only ever compared with one other, so 32 bits miss one difference in four billion.
-pub(crate) fn digest(bytes: &[u8]) -> [u8; 4] {
+pub fn digest(bytes: &[u8]) -> [u8; 4] {
     (xxh3_64(bytes) as u32).to_le_bytes()
 }

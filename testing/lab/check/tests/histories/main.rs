@@ -3,5 +3,6 @@
 
 mod figures;
 mod history;
+mod mail;
 mod planted_bugs;
 mod records;

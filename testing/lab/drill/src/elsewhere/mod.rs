@@ -66,6 +66,9 @@ impl Load {
                 event.kind, event.at
             );
         }
+        if self.workload.mail.is_some() {
+            eprintln!("left out: the workload's commands, which only a drill sends");
+        }
         let anywhere = (Ipv4Addr::LOCALHOST, 0).into();
         let mut config = router::Config::new(anywhere, anywhere, Vec::new());
         fit_router(&mut config, &self.workload)?;

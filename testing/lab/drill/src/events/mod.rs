@@ -72,6 +72,9 @@ impl<'env> Stage<'env> {
             spawner.hire(move || self.befall(&self.group.servers[&name], steps, spawner));
         }
         spawner.hire(move || self.shape_site_links(link_changes));
+        if let Some(mail) = self.workload.mail {
+            spawner.hire(move || crate::mail::play(self, mail));
+        }
         spawner.hire(move || self.partition(partitions));
         spawner.hire(move || self.silence_the_archive(archive_outages));
     }
