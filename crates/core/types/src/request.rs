@@ -211,7 +211,7 @@ pub enum Request {
     Finalise(Signed<directory::Finalisation>),
     /// Takes a place off the directory's leftovers, if it is among them.
     DeclareWiped(directory::Leftover),
-    /// Forgets one session's [alarm](Alarm), or with `None` every session's.
+    /// Forgets one session's [alarm](crate::Alarm), or with `None` every session's.
     ClearAlarms(Option<SessionId>),
     /// Done if the store has each revocation, erasure and new key of a session that was done before, or if there is no
     /// store. Otherwise it is refused at once, with [`Refusal::NotBackedUp`](crate::Refusal::NotBackedUp). It changes nothing.
