@@ -309,7 +309,10 @@ impl Mailboxes {
 
     fn renumber(&mut self, mut tell: impl FnMut(Changed)) {
         for (&session, mailbox) in &mut self.mailboxes {
-            for letter in &mut Arc::make_mut(mailbox).letters {
+            // Their order decides which is forgotten first.
+            let mut letters = Vec::from_iter(&mut Arc::make_mut(mailbox).letters);
+            letters.sort_by_key(|it| it.change);
+            for letter in letters {
                 self.last_change = self.last_change.saturating_add(1);
                 letter.change = self.last_change;
                 tell(Changed {

@@ -26,7 +26,7 @@ use crate::{
 /// All of them are in each checkpoint, and a peer takes none whose state is over 48 MiB. It is room for a pending
 /// command to each of 120,000 vehicles, or for a full mailbox of short ones for each of 5,000.
 const MAX_BYTES: u64 = 32 << 20;
-/// A mailbox remembers this many letters that have ended, for this long and until they expire.
+/// A mailbox remembers this many of the letters that ended last, for this long and until they expire.
 const ENDED_KEPT: usize = 32;
 const ENDED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Or only for this long, in a shard whose mailboxes take over half of [`MAX_BYTES`].
@@ -180,18 +180,21 @@ impl Leader {
             return self.change_mail(Change::Drop(session), view);
         }
         let is_short_of_room = boxes.totals().bytes > MAX_BYTES / 2;
-        let (mut steps, mut ended) = (Vec::new(), 0);
-        for (letter, batch) in boxes.letters(session).rev() {
+        // By when they ended, since one that waited for a parked vehicle ends long after those behind it.
+        let ended = mailbox.letters.iter().filter(|it| !it.is_pending());
+        let has_too_many = ended.clone().count() > ENDED_KEPT;
+        let ended_after = |change| ended.clone().filter(|it| it.change > change).count();
+        let mut steps = Vec::new();
+        for (letter, batch) in boxes.letters(session) {
             let has_expired = batch.heading.expires <= view.date;
             let is_older_than = |age| letter.changed_at() + age < view.time;
-            ended += usize::from(!letter.is_pending());
             let step = match letter.is_pending() {
                 true if has_expired => Step::End(State::Expired),
                 true if let Standing::Ended = standing(&batch.heading.sender, cx.directory()) => {
                     Step::End(State::Revoked)
                 }
                 false
-                    if ended > ENDED_KEPT
+                    if has_too_many && ended_after(letter.change) >= ENDED_KEPT
                         || has_expired && is_older_than(ENDED_KEPT_FOR)
                         || is_short_of_room && is_older_than(ENDED_KEPT_AT_LEAST) =>
                 {
@@ -201,7 +204,7 @@ impl Leader {
             };
             steps.push((letter.batch, step));
         }
-        for (batch, step) in steps.into_iter().rev() {
+        for (batch, step) in steps {
             self.take_step(session, batch, step, view);
         }
     }
