@@ -17,6 +17,7 @@ mod merge;
 mod new_file;
 mod parity;
 mod piece;
+mod reed_solomon;
 mod remnants;
 mod segment;
 mod source;

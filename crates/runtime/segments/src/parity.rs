@@ -10,13 +10,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use directory::{Description, PARITY, PARITY_FILE, PARTS, Piece, PieceId};
+use directory::{Description, PARITY_FILE, PARTS, Piece, PieceId};
 use host::thread;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use wire::ShardId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Error, ReadAt, Source};
+use crate::{Error, ReadAt, Source, reed_solomon::solve};
 
 const MAGIC: &[u8; 4] = b"WRRS";
 const VERSION: u32 = 2;
@@ -24,8 +23,6 @@ const CHECKSUM_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: u64 = PARITY_FILE.header_bytes;
 const BLOCK_BYTES: u64 = PARITY_FILE.block_bytes;
 const FRAMED_BYTES: u64 = BLOCK_BYTES + CHECKSUM_BYTES as u64;
-/// Coded at a time, so that the work stays in the processor's cache.
-const STEP_BYTES: usize = 64 << 10;
 
 /// Works out one piece of a segment from three others.
 struct Derived<'a> {
@@ -127,17 +124,9 @@ impl ReadAt for Derived<'_> {
             false => self.known.each_ref().map(read),
         };
         let known = [first?, second?, third?];
-        let mut derived = Vec::with_capacity(known[0].len());
-        let mut coder = Coder::default();
-        for start in (0..known[0].len()).step_by(STEP_BYTES) {
-            let step = start..known[0].len().min(start + STEP_BYTES);
-            let known = std::array::from_fn(|nth| (self.known[nth].0, &known[nth][step.clone()]));
-            coder
-                .solve(known, self.id.piece, &mut derived)
-                .map_err(|error| Error::damaged(self.id, error))?;
-        }
+        let known = std::array::from_fn(|nth| (self.known[nth].0, &known[nth][..]));
         let skipped = (offset - range.start) as usize;
-        Ok(Bytes::from(derived).slice(skipped..skipped + len))
+        Ok(solve(known, self.id.piece).slice(skipped..skipped + len))
     }
 }
 
@@ -184,70 +173,6 @@ pub(crate) fn read_unchecked(
         return read_padded(file, range);
     }
     read_padded_parity(file, range)
-}
-
-/// A range of one piece, from the same range of three others.
-pub(crate) fn solve(known: [(Piece, &[u8]); PARTS], wanted: Piece) -> Option<Bytes> {
-    let mut solved = Vec::new();
-    Coder::default().solve(known, wanted, &mut solved).ok()?;
-    Some(solved.into())
-}
-
-/// Keeps the library's working memory from one step to the next.
-#[derive(Default)]
-struct Coder {
-    encoder: Option<ReedSolomonEncoder>,
-    decoder: Option<ReedSolomonDecoder>,
-}
-
-impl Coder {
-    fn solve(
-        &mut self,
-        known: [(Piece, &[u8]); PARTS],
-        wanted: Piece,
-        out: &mut Vec<u8>,
-    ) -> Result<(), reed_solomon_simd::Error> {
-        let (len, mut parts) = (known[0].1.len(), [None; PARTS]);
-        known
-            .iter()
-            .filter(|(piece, _)| piece.is_part())
-            .for_each(|(part, bytes)| parts[part.index()] = Some(*bytes));
-        let mut restored = None;
-        if parts.contains(&None) {
-            let decoder = match &mut self.decoder {
-                Some(decoder) => decoder.reset(PARTS, PARITY, len).map(|()| decoder)?,
-                none => none.insert(ReedSolomonDecoder::new(PARTS, PARITY, len)?),
-            };
-            for (piece, bytes) in known {
-                match piece.index().checked_sub(PARTS) {
-                    Some(parity) => decoder.add_recovery_shard(parity, bytes)?,
-                    None => decoder.add_original_shard(piece.index(), bytes)?,
-                }
-            }
-            restored = Some(decoder.decode()?);
-        }
-        let part = |index: usize| {
-            parts[index]
-                .or_else(|| restored.as_ref()?.restored_original(index))
-                .expect("three pieces give every part")
-        };
-        let Some(parity) = wanted.index().checked_sub(PARTS) else {
-            out.extend_from_slice(part(wanted.index()));
-            return Ok(());
-        };
-        let encoder = match &mut self.encoder {
-            Some(encoder) => encoder.reset(PARTS, PARITY, len).map(|()| encoder)?,
-            none => none.insert(ReedSolomonEncoder::new(PARTS, PARITY, len)?),
-        };
-        (0..PARTS).try_for_each(|index| encoder.add_original_shard(part(index)))?;
-        out.extend_from_slice(
-            encoder
-                .encode()?
-                .recovery(parity)
-                .expect("it is one of the two"),
-        );
-        Ok(())
-    }
 }
 
 /// How many of a parity file's bytes are parity.

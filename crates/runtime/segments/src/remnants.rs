@@ -74,9 +74,9 @@ impl Guessed<'_> {
         };
         for first in &others {
             for second in after(first) {
-                guesses.extend(after(second).filter_map(|third| {
+                guesses.extend(after(second).map(|third| {
                     let known = [first, second, third].map(|(piece, bytes)| (*piece, &bytes[..]));
-                    parity::solve(known, self.id.piece)
+                    crate::reed_solomon::solve(known, self.id.piece)
                 }));
             }
         }
