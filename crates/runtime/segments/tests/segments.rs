@@ -6,6 +6,7 @@ use std::{
     ops::ControlFlow,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -451,4 +452,53 @@ fn copies_of_two_pieces_with_one_description_do_not_share_a_file() {
     let (mut first, _) = copy.folder.begin_copy(id(0), description).unwrap();
     first.append(b"the first").unwrap();
     assert_eq!(copy.folder.begin_copy(id(1), description).unwrap().1, 0);
+}
+
+#[test]
+fn a_lookup_of_a_few_reports_reads_a_small_share_of_their_page_and_checks_it() {
+    struct Counted<'a>(Bytes, &'a AtomicUsize);
+    impl ReadAt for Counted<'_> {
+        fn bytes(&self) -> u64 {
+            self.0.len() as u64
+        }
+        fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+            self.1.fetch_add(len, Relaxed);
+            self.0.read_at(offset, len)
+        }
+    }
+    let mut shard = Shard::new(2000);
+    for flush in 0..2 {
+        shard.flush(4700);
+        let (sent, bytes_read) = (&shard.sent[flush as usize], AtomicUsize::new(0));
+        let look_up = |file: &Bytes, wanted: &[Report<Bytes>]| {
+            let source = Box::new(Counted(file.clone(), &bytes_read));
+            let (part, mut read) = (Part::open(source, SHARD, id(flush))?, Vec::new());
+            let from = (wanted[0].session, wanted[0].seq);
+            let visited = interleave(&[part.for_reading(2)], from, |report| {
+                read.push(owned(report));
+                Ok(match read.len() < wanted.len() {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                })
+            });
+            visited.map(|_| read == wanted)
+        };
+        let file = Bytes::from(fs::read(shard.file(flush)).unwrap());
+
+        assert!(sent.windows(2).all(|two| look_up(&file, two).unwrap()));
+        let each = bytes_read.load(Relaxed) / sent.len();
+        assert!(each < 20_000, "{each} bytes, of a page of 65,000");
+        assert!(
+            look_up(&file, sent).unwrap(),
+            "it may read more than it said"
+        );
+
+        let (mut damaged, payload) = (file.to_vec(), &sent[700].payload);
+        damaged[file
+            .windows(payload.len())
+            .position(|it| it == payload)
+            .unwrap()] ^= 1;
+        let outcome = look_up(&damaged.into(), &sent[700..701]);
+        assert!(matches!(outcome, Err(Error::Damaged { .. })));
+    }
 }

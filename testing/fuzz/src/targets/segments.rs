@@ -79,9 +79,10 @@ fn read(file: &[u8]) -> (Vec<(u64, Vec<u8>)>, bool) {
     let Ok(folder) = Folder::open(path.path(), SHARD, Box::new(drop)) else {
         return (reports, false);
     };
-    if let Ok(part) = folder
-        .source(PIECE)
-        .and_then(|source| Part::open(source, SHARD, PIECE))
+    let open = || Part::open(folder.source(PIECE)?, SHARD, PIECE);
+    for part in [open(), open().map(|it| it.for_reading(REPORTS))]
+        .into_iter()
+        .flatten()
     {
         part.seqs_of(SESSION).ok();
         let visited = interleave(&[part], FIRST_KEY, |report| {

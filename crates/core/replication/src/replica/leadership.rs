@@ -92,6 +92,13 @@ impl Follower {
 }
 
 impl Replica {
+    /// The followers that have answered in this term, but not for some heartbeats and `allowance`. It is only a hint.
+    pub fn silent_followers(&self, allowance: Duration) -> impl Iterator<Item = ServerId> {
+        let ticks = LIVE_TICKS / 2 + allowance.div_duration_f32(crate::TICK) as u32;
+        let followers = self.leadership.iter().flat_map(|it| &it.followers);
+        followers.filter_map(move |(id, it)| (it.silent_ticks >= ticks).then_some(*id))
+    }
+
     /// Our term, once we lead and have applied everything that earlier leaders committed.
     pub fn leading(&self) -> Option<u64> {
         (self.leadership.is_some() && self.applied.entry_term == self.raft.term())

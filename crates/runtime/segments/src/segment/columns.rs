@@ -222,6 +222,9 @@ fn encode<T: DataType>(column: ColumnDescPtr, values: &[T::T], codec: Codec) -> 
     })
 }
 
+/// Some of a page's rows, and their payloads.
+pub type Excerpt = (Range<usize>, Bytes);
+
 /// The same rows of every column, decoded.
 #[derive(Default)]
 pub struct Page {
@@ -231,6 +234,8 @@ pub struct Page {
     clock_offsets_ms: Vec<i64>,
     /// Empty if its part has no such columns.
     makings: Vec<Making>,
+    /// The rows whose payloads it has. It counts from the first of those, and shows no others.
+    held: Range<usize>,
     /// End to end, each from its place in `offsets` to the next.
     payloads: Bytes,
     offsets: Vec<usize>,
@@ -238,20 +243,42 @@ pub struct Page {
 
 impl Page {
     /// The library panics at some false pages, and a peer that lies can give one a true checksum.
-    pub(super) fn decode(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
-        host::thread::catch_panic(|| Self::decode_or_panic(columns, rows, codec))
+    ///
+    /// With an `excerpt`, the last of `columns` is only the payloads' lengths, and the page has only those rows.
+    pub(super) fn decode(
+        columns: [Bytes; COLUMNS],
+        excerpt: Option<Excerpt>,
+        rows: usize,
+        codec: Codec,
+    ) -> Result<Self> {
+        host::thread::catch_panic(|| Self::decode_or_panic(columns, excerpt, rows, codec))
             .unwrap_or_else(|| Err(ParquetError::General("a page makes no sense".into())))
     }
 
-    fn decode_or_panic(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
-        let [sessions, seqs, received_ms, clock_offsets_ms, payloads] = columns;
-        let (payloads, offsets) = decode_payloads(payloads, rows, codec)?;
+    fn decode_or_panic(
+        columns: [Bytes; COLUMNS],
+        excerpt: Option<Excerpt>,
+        rows: usize,
+        codec: Codec,
+    ) -> Result<Self> {
+        let [sessions, seqs, received_ms, clock_offsets_ms, last] = columns;
+        let (lengths, (held, payloads)) = match excerpt {
+            Some(excerpt) => (last, excerpt),
+            None => body_of(PAYLOAD_COLUMN, last, codec).map(|it| (it.clone(), (0..rows, it)))?,
+        };
+        let lengths = values_in::<Int32Type>(LENGTHS.column(0), lengths, rows)?;
+        let offsets = (lengths.get(held.clone()))
+            .and_then(|lengths| offsets_of(lengths, payloads.len()))
+            .ok_or_else(|| {
+                ParquetError::General("a page's payloads are not of the lengths given".into())
+            })?;
         Ok(Self {
             sessions: decode::<Int64Type>(0, sessions, rows, codec)?,
             seqs: decode::<Int64Type>(1, seqs, rows, codec)?,
             received_ms: decode::<Int64Type>(2, received_ms, rows, codec)?,
             clock_offsets_ms: decode::<Int64Type>(3, clock_offsets_ms, rows, codec)?,
             makings: Vec::new(),
+            held,
             payloads,
             offsets,
         })
@@ -275,15 +302,16 @@ impl Page {
         Ok(())
     }
 
-    pub fn key(&self, row: usize) -> Option<Key> {
+    pub fn key(&self, nth: usize) -> Option<Key> {
+        let row = self.held.clone().nth(nth)?;
         Some((
-            SessionId(self.sessions.get(row)?.cast_unsigned()),
+            SessionId(self.sessions[row].cast_unsigned()),
             self.seqs[row].cast_unsigned(),
         ))
     }
 
-    pub fn report(&self, row: usize) -> Option<Report<&[u8]>> {
-        let (session, seq) = self.key(row)?;
+    pub fn report(&self, nth: usize) -> Option<Report<&[u8]>> {
+        let ((session, seq), row) = (self.key(nth)?, self.held.start + nth);
         let received_ms = self.received_ms[row].cast_unsigned();
         let position_ms = received_ms.wrapping_sub_signed(self.clock_offsets_ms[row]);
         Some(Report {
@@ -292,7 +320,7 @@ impl Page {
             position_ms,
             received_ms,
             making: self.makings.get(row).copied().unwrap_or_default(),
-            payload: &self.payloads[self.offsets[row]..self.offsets[row + 1]],
+            payload: &self.payloads[self.offsets[nth]..self.offsets[nth + 1]],
         })
     }
 }
@@ -306,7 +334,7 @@ fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) ->
 }
 
 /// The library is not left to decompress it, since it would go on for as long as the page's header claims, up to 2 GiB.
-fn body_of(column: usize, page: Bytes, codec: Codec) -> Result<Bytes> {
+pub fn body_of(column: usize, page: Bytes, codec: Codec) -> Result<Bytes> {
     let page = pages_in(SCHEMA_WITH_MAKINGS.column(column), page)?.get_next_page()?;
     let page = page.ok_or_else(|| ParquetError::General("a page is missing".into()))?;
     let body = page.buffer();
@@ -318,18 +346,15 @@ fn body_of(column: usize, page: Bytes, codec: Codec) -> Result<Bytes> {
     Ok(zstd::bulk::decompress(body, room as usize)?.into())
 }
 
-/// The reverse of [`encode_payloads`]. Asked for the values, the library would count a reference to each, which
-/// was a seventh of the cost of a lookup.
-fn decode_payloads(page: Bytes, rows: usize, codec: Codec) -> Result<(Bytes, Vec<usize>)> {
-    let invalid = || ParquetError::General("a page's payloads are not of the lengths given".into());
-    let bytes = body_of(PAYLOAD_COLUMN, page, codec)?;
-    let lengths = values_in::<Int32Type>(LENGTHS.column(0), bytes.clone(), rows)?;
+/// Where each payload begins, and where the last ends. Asked for the values, the library would count a reference to each,
+/// which was a seventh of the cost of a lookup.
+fn offsets_of(lengths: &[i32], end: usize) -> Option<Vec<usize>> {
     // From the end, since the library does not say where the lengths stop.
-    let mut offsets = vec![bytes.len(); rows + 1];
-    for (row, length) in lengths.into_iter().enumerate().rev() {
-        offsets[row] = (offsets[row + 1].checked_sub(length as usize)).ok_or_else(invalid)?;
+    let mut offsets = vec![end; lengths.len() + 1];
+    for (row, length) in lengths.iter().enumerate().rev() {
+        offsets[row] = offsets[row + 1].checked_sub(*length as usize)?;
     }
-    Ok((bytes, offsets))
+    Some(offsets)
 }
 
 /// Hands a page that is already in memory to the library's decoder.
@@ -415,7 +440,13 @@ mod tests {
                 PAYLOAD_COLUMN => encode_payloads(&lengths, &payloads, Codec::Zstd),
                 _ => encode_numbers(column, &[0; PAGE_ROWS], Codec::Zstd),
             });
-            Page::decode(columns.map(|it| it.unwrap().bytes), PAGE_ROWS, Codec::Zstd).is_ok()
+            Page::decode(
+                columns.map(|it| it.unwrap().bytes),
+                None,
+                PAGE_ROWS,
+                Codec::Zstd,
+            )
+            .is_ok()
         };
 
         assert!(is_read(wire::MAX_REPORT_BYTES));
@@ -437,7 +468,7 @@ mod tests {
                 }
                 _ => encode_numbers(column, &numbers, codec).unwrap().bytes,
             });
-            assert!(Page::decode(real.clone(), ROWS, codec).is_ok());
+            assert!(Page::decode(real.clone(), None, ROWS, codec).is_ok());
             for _ in 0..20_000 {
                 let (mut columns, column) = (real.clone(), rng.random_range(0..COLUMNS));
                 let mut page = columns[column].to_vec();
@@ -455,7 +486,7 @@ mod tests {
                     }
                 }
                 columns[column] = page.into();
-                if let Ok(page) = Page::decode(columns, ROWS, codec) {
+                if let Ok(page) = Page::decode(columns, None, ROWS, codec) {
                     (0..ROWS).for_each(|row| _ = page.report(row));
                 }
             }

@@ -50,7 +50,7 @@ pub struct RowGroupEntry {
 }
 
 /// All columns break their pages at the same rows.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PageEntry {
     pub first: Key,
     pub rows: u16,

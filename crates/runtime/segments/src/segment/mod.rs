@@ -10,12 +10,13 @@
 //!
 //! The header names the root index and the footer, the root names each row group's index, and that
 //! names each page, always with a checksum. So a lookup is seven small reads whatever the file's size,
-//! and every byte is under exactly one checksum.
+//! and every byte is under a checksum. A row group's index may also name [excerpts] of its pages.
 //!
 //! The session index says which reports of each session the part holds, in blocks that one list names.
 //! So a search passes over a part without reading a row group.
 
 mod columns;
+mod excerpts;
 mod index;
 mod reader;
 mod statistics;

@@ -14,19 +14,24 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Statistics,
-    columns::{COLUMNS, MAKING_COLUMNS, Page},
+    columns::{COLUMNS, MAKING_COLUMNS, PAYLOAD_COLUMN, Page},
+    excerpts::{ExcerptEntry, Excerpts},
     index::{
         BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry, SessionBlockEntry,
         SessionEntry,
     },
 };
-use crate::{Error, Key, Source};
+use crate::{Error, FIRST_KEY, Key, Source};
+
+/// Typical reports, in two or three excerpts.
+const MAX_REPORTS_IN_EXCERPTS: u64 = 64;
 
 pub struct Part<'a> {
     source: Source<'a>,
     header: Header,
     /// A nearer [copy](Self::copy_indexes) of the header and the indexes.
     indexes: Option<Source<'a>>,
+    reads_excerpts: bool,
 }
 
 /// Where a report is, from the point of view of one part.
@@ -61,6 +66,7 @@ impl<'a> Part<'a> {
             source,
             header,
             indexes: None,
+            reads_excerpts: false,
         })
     }
 
@@ -88,6 +94,7 @@ impl<'a> Part<'a> {
             source,
             header,
             indexes: Some(indexes),
+            reads_excerpts: false,
         })
     }
 
@@ -121,6 +128,15 @@ impl<'a> Part<'a> {
             return Err(Error::damaged(id, "its header points past its end"));
         }
         Ok(header)
+    }
+
+    /// For a reader of about `reports` in a row. If those are few, only excerpts of pages are read.
+    #[must_use]
+    pub fn for_reading(self, reports: u64) -> Self {
+        Self {
+            reads_excerpts: reports <= MAX_REPORTS_IN_EXCERPTS,
+            ..self
+        }
     }
 
     pub fn id(&self) -> PieceId {
@@ -218,8 +234,8 @@ impl<'a> Part<'a> {
             offset,
             pages: Default::default(),
         };
-        let mut entries = pages.next_row_group()?.unwrap_or_default();
-        entries.drain(..position(&entries, from, |page| page.first));
+        let mut entries = pages.next_row_group(from)?.unwrap_or_default();
+        entries.drain(..position(&entries, from, |it| it.page.first));
         Ok(Pages {
             pages: entries.into_iter(),
             ..pages
@@ -256,7 +272,7 @@ impl<'a> Part<'a> {
             .iter()
             .filter(|row_group| row_group.index.end() > offset)
         {
-            let pages = self.read_page_index(row_group.index)?;
+            let (pages, _) = self.read_page_index(row_group.index)?;
             let columns = (0..COLUMNS + MAKING_COLUMNS)
                 .flat_map(|column| pages.iter().filter_map(move |page| page.column(column)));
             if let stop @ ControlFlow::Break(_) =
@@ -272,16 +288,29 @@ impl<'a> Part<'a> {
         ))
     }
 
-    fn read_page(&self, entry: &PageEntry) -> Result<Page, Error> {
+    fn read_page(
+        &self,
+        ToRead {
+            page: entry,
+            excerpt,
+        }: ToRead,
+    ) -> Result<Page, Error> {
         // All are tried before any error is returned, so that a source which must fetch them can do so together.
         let read = entry.columns.map(|extent| self.read(extent));
         let makings = entry.makings.map(|it| it.map(|extent| self.read(extent)));
+        let excerpt = excerpt.map(|(rows, payloads)| self.read(payloads).map(|it| (rows, it)));
         let mut columns: [Bytes; COLUMNS] = Default::default();
         for (column, read) in columns.iter_mut().zip(read) {
             *column = read?;
         }
         let damaged = |error| Error::damaged(self.id(), error);
-        let mut page = Page::decode(columns, entry.rows.into(), entry.codec).map_err(damaged)?;
+        let mut page = Page::decode(
+            columns,
+            excerpt.transpose()?,
+            entry.rows.into(),
+            entry.codec,
+        )
+        .map_err(damaged)?;
         if let Some([made_ms, overtaken_by]) = makings {
             let columns = [made_ms?, overtaken_by?];
             page.decode_makings(columns, entry.codec).map_err(damaged)?;
@@ -289,23 +318,58 @@ impl<'a> Part<'a> {
         Ok(page)
     }
 
-    fn read_page_index(&self, extent: Extent) -> Result<Vec<PageEntry>, Error> {
-        if !self.has_makings() {
-            return self.read_index(extent);
+    /// With the rest of the index, which lists their excerpts if they have any.
+    fn read_page_index(&self, extent: Extent) -> Result<(Vec<PageEntry>, Bytes), Error> {
+        let (bytes, damaged) = (self.read(extent)?, |why| Error::damaged(self.id(), why));
+        let (mut pages, mut rest): (Vec<PageEntry>, _) =
+            postcard::take_from_bytes(&bytes).map_err(damaged)?;
+        if self.has_makings() {
+            let makings: Vec<_>;
+            (makings, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            (pages.iter_mut().zip(makings)).for_each(|(page, it)| page.makings = Some(it));
         }
-        let (mut pages, makings): (Vec<PageEntry>, Vec<_>) = self.read_value(extent)?;
-        pages
-            .iter_mut()
-            .zip(makings)
-            .for_each(|(page, it)| page.makings = Some(it));
-        Ok(pages)
+        Ok((pages, bytes.slice_ref(rest)))
+    }
+
+    /// A row group's pages from the one where `from` would be. A few reports lie in the first two, so those may
+    /// come as excerpts.
+    fn pages_to_read(&self, index: Extent, from: Key) -> Result<Vec<ToRead>, Error> {
+        let (pages, rest) = self.read_page_index(index)?;
+        let (first, mut to_read) = (position(&pages, from, |it| it.first), Vec::new());
+        let damaged = |why| Error::damaged(self.id(), why);
+        let excerpts: Vec<&[u8]> = match self.reads_excerpts && !rest.is_empty() {
+            true => postcard::from_bytes(&rest).map_err(damaged)?,
+            false => Vec::new(),
+        };
+        let mut excerpts = excerpts.into_iter().skip(first).take(2);
+        for mut page in pages.into_iter().skip(first) {
+            let Some(encoded) = excerpts.next() else {
+                to_read.push(ToRead {
+                    page,
+                    excerpt: None,
+                });
+                continue;
+            };
+            let Excerpts { lengths, entries } = postcard::from_bytes(encoded).map_err(damaged)?;
+            page.columns[PAYLOAD_COLUMN] = lengths;
+            let mut held = 0..0;
+            for ExcerptEntry {
+                first,
+                rows,
+                payloads,
+            } in entries
+            {
+                held = held.end..held.end + usize::from(rows);
+                to_read.push(ToRead {
+                    page: PageEntry { first, ..page },
+                    excerpt: Some((held.clone(), payloads)),
+                });
+            }
+        }
+        Ok(to_read)
     }
 
     fn read_index<T: DeserializeOwned>(&self, extent: Extent) -> Result<Vec<T>, Error> {
-        self.read_value(extent)
-    }
-
-    fn read_value<T: DeserializeOwned>(&self, extent: Extent) -> Result<T, Error> {
         postcard::from_bytes(&self.read(extent)?).map_err(|error| Error::damaged(self.id(), error))
     }
 
@@ -356,23 +420,29 @@ pub struct Pages<'a> {
     row_groups: vec::IntoIter<RowGroupEntry>,
     /// Where the first of those begins.
     offset: u64,
-    pages: vec::IntoIter<PageEntry>,
+    pages: vec::IntoIter<ToRead>,
+}
+
+struct ToRead {
+    page: PageEntry,
+    /// Its rows and its payloads. The page's last column is then only the lengths.
+    excerpt: Option<(Range<usize>, Extent)>,
 }
 
 impl Pages<'_> {
     pub fn next_page(&mut self) -> Result<Option<Page>, Error> {
         loop {
             if let Some(entry) = self.pages.next() {
-                return self.part.read_page(&entry).map(Some);
+                return self.part.read_page(entry).map(Some);
             }
-            let Some(pages) = self.next_row_group()? else {
+            let Some(pages) = self.next_row_group(FIRST_KEY)? else {
                 return Ok(None);
             };
             self.pages = pages.into_iter();
         }
     }
 
-    fn next_row_group(&mut self) -> Result<Option<Vec<PageEntry>>, Error> {
+    fn next_row_group(&mut self, from: Key) -> Result<Option<Vec<ToRead>>, Error> {
         let Some(RowGroupEntry { index, .. }) = self.row_groups.next() else {
             return Ok(None);
         };
@@ -380,7 +450,7 @@ impl Pages<'_> {
         if start < index.end() && index.end() <= self.part.header.footer.end() {
             self.part.source.prefetch(start..index.end())?;
         }
-        self.part.read_page_index(index).map(Some)
+        self.part.pages_to_read(index, from).map(Some)
     }
 }
 

@@ -14,9 +14,10 @@ use wire::{SessionId, ShardId};
 
 use super::{
     columns::{
-        self, COLUMNS, Codec, MAKING_COLUMNS, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA,
+        self, COLUMNS, Chunk, Codec, MAKING_COLUMNS, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA,
         SCHEMA_WITH_MAKINGS,
     },
+    excerpts::Excerpts,
     index::{
         Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, SessionBlockEntry,
         SessionEntry,
@@ -71,6 +72,7 @@ pub struct Writer<'a, S: Sink> {
     last: Option<Key>,
     sessions: Vec<(SessionId, Range<u64>)>,
     row_group_rows: usize,
+    has_excerpts: bool,
     /// The open row group's sessions, sequence numbers, dates and clock offsets.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
     makings: Option<[Vec<i64>; MAKING_COLUMNS]>,
@@ -125,6 +127,7 @@ impl<'a, S: Sink> Writer<'a, S> {
             last: None,
             sessions: Vec::new(),
             row_group_rows: ROW_GROUP_ROWS,
+            has_excerpts: true,
             numbers: Default::default(),
             makings: has_makings.then(Default::default),
             payloads: Vec::new(),
@@ -136,6 +139,15 @@ impl<'a, S: Sink> Writer<'a, S> {
     pub fn with_row_group_rows(self, row_group_rows: usize) -> Self {
         Self {
             row_group_rows,
+            ..self
+        }
+    }
+
+    /// Without them, the file is the very one that the previous release would write. It can read either.
+    #[must_use]
+    pub fn with_excerpts(self, has_excerpts: bool) -> Self {
+        Self {
+            has_excerpts,
             ..self
         }
     }
@@ -238,6 +250,9 @@ impl<'a, S: Sink> Writer<'a, S> {
                 makings: None,
             })
             .collect();
+        let excerpts = (self.has_excerpts && codec == Codec::Plain)
+            .then(|| self.excerpts_of(&chunks))
+            .transpose()?;
         self.numbers.iter_mut().for_each(Vec::clear);
         self.lengths.clear();
         self.payloads.clear();
@@ -262,15 +277,46 @@ impl<'a, S: Sink> Writer<'a, S> {
         }
         row_group.close()?;
         let makings = Vec::from_iter(pages.iter().filter_map(|it| it.makings));
-        let index = match self.makings {
-            Some(_) => self.write_index(&(&pages, makings))?,
-            None => self.write_index(&pages)?,
+        let index = match (&self.makings, excerpts) {
+            (Some(_), Some(excerpts)) => self.write_index(&(&pages, makings, excerpts))?,
+            (Some(_), None) => self.write_index(&(&pages, makings))?,
+            (None, Some(excerpts)) => self.write_index(&(&pages, excerpts))?,
+            (None, None) => self.write_index(&pages)?,
         };
         self.root.push(RowGroupEntry {
             first: pages[0].first,
             index,
         });
         Ok(())
+    }
+
+    /// For each page of the open row group, whose `chunks` are about to be written. Each is encoded apart, so that a
+    /// lookup parses only its own.
+    fn excerpts_of(&self, chunks: &[Chunk]) -> Result<Vec<Vec<u8>>, ParquetError> {
+        let before = chunks[..PAYLOAD_COLUMN]
+            .iter()
+            .map(|it| it.bytes.len() as u64);
+        let (chunk, offset) = (&chunks[PAYLOAD_COLUMN], self.offset() + before.sum::<u64>());
+        let [sessions, seqs, ..] = &self.numbers;
+        let rows = Vec::from_iter((0..self.lengths.len()).map(|row| {
+            let session = SessionId(sessions[row].cast_unsigned());
+            (
+                (session, seqs[row].cast_unsigned()),
+                self.lengths[row] as usize,
+            )
+        }));
+        let of_page = |(at, rows): (&Range<usize>, _)| {
+            let body =
+                columns::body_of(PAYLOAD_COLUMN, chunk.bytes.slice(at.clone()), Codec::Plain)?;
+            let excerpts = Excerpts::of(&body, offset + (at.end - body.len()) as u64, rows);
+            Ok(postcard::to_stdvec(&excerpts).expect("a Vec takes any length"))
+        };
+        chunk
+            .pages
+            .iter()
+            .zip(rows.chunks(PAGE_ROWS))
+            .map(of_page)
+            .collect()
     }
 
     fn write_session_index(&mut self) -> io::Result<Extent> {

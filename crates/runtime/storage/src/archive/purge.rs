@@ -159,8 +159,8 @@ fn write_from(
     if part.description().fingerprint != object.fingerprint {
         return Err(unavailable());
     }
-    let mut writer = Writer::create_for(folder.path(), std::slice::from_ref(&part))?
-        .with_row_group_rows(shared.data_dir.tuning().row_group_rows);
+    let writer = Writer::create_for(folder.path(), std::slice::from_ref(&part))?;
+    let mut writer = shared.data_dir.tuned(writer);
     let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
         if shared.is_stopped() {
             return Err(Error::Stopped);

@@ -15,7 +15,7 @@ use host::{
     fs::{self, File},
     sync::{Mutex, MutexGuard},
 };
-use segments::{NewFile, create_folder, sync_folder};
+use segments::{NewFile, Sink, Writer, create_folder, sync_folder};
 use wire::ShardId;
 
 use super::unreadable::{FailedReads, GiveUp};
@@ -105,6 +105,13 @@ impl DataDir {
 
     pub(crate) fn tuning(&self) -> Tuning {
         self.tuning
+    }
+
+    /// Has `writer` make the same bytes as the group's other servers would, or parity would have to be made again.
+    pub(crate) fn tuned<'a, S: Sink>(&self, writer: Writer<'a, S>) -> Writer<'a, S> {
+        writer
+            .with_row_group_rows(self.tuning.row_group_rows)
+            .with_excerpts(self.version() >= GroupVersion::V2)
     }
 
     /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write and gives it

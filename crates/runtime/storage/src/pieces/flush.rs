@@ -154,8 +154,7 @@ fn encode(
             folder.path(),
             flush.has_makings(),
         )?;
-        writers[part.index()] =
-            Some(writer.with_row_group_rows(shared.data_dir.tuning().row_group_rows));
+        writers[part.index()] = Some(shared.data_dir.tuned(writer));
     }
     let checkpoint =
         flush.make(

@@ -28,10 +28,11 @@ use crate::{lock, pieces::cache::Fetched, shared::Shared};
 /// How long new work may wait during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// Lookups that may be reading from peers at once. Each holds a few pages, and takes two round trips for each.
-const SLOTS_FOR_PEERS: usize = 256;
+/// Short lookups that may be reading from peers at once. Each holds a few pages. When a holder goes silent, all that
+/// were sent to it meanwhile come back together, and find the cache cold.
+const SLOTS_FOR_PEERS: isize = 1024;
 /// Likewise from the archive. At 30 ms a request, that is 4,000 requests a second.
-const SLOTS_FOR_ARCHIVE: usize = 128;
+const SLOTS_FOR_ARCHIVE: isize = 128;
 /// A holder of the previous release sends a page whole, and a larger one would hold up the log's entries behind it.
 const MAX_WHOLE_PAGE_BYTES: usize = 256 << 10;
 /// How often timeouts are looked at, while there are any.
@@ -81,7 +82,8 @@ pub struct Dispatcher {
 }
 
 struct Slots {
-    free: usize,
+    /// The last lookup to be let in may overdraw them.
+    free: isize,
     waiting: Queue<(Box<PendingLookup>, Vec<Want>)>,
 }
 
@@ -432,7 +434,7 @@ impl Dispatcher {
         match outcome {
             Outcome::Finished(found) => self.finish(pending, found),
             Outcome::LacksCopy => self.route_to_copies(pending),
-            Outcome::Lacks(wants) if pending.has_slot => self.fetch(pending, wants),
+            Outcome::Lacks(wants) if pending.slots > 0 => self.fetch(pending, wants),
             Outcome::Lacks(wants) => {
                 if let Some(holder) = pending.holder_of_wanted(&wants, &self.shared) {
                     return self.pass_on(pending, holder);
@@ -455,8 +457,8 @@ impl Dispatcher {
         while self.slots[kind].free > 0
             && let Some((mut pending, wants)) = self.slots[kind].waiting.pop()
         {
-            self.slots[kind].free -= 1;
-            pending.has_slot = true;
+            pending.slots = pending.slots_wanted();
+            self.slots[kind].free -= pending.slots;
             self.fetch(pending, wants);
         }
     }
@@ -545,8 +547,7 @@ impl Dispatcher {
     }
 
     fn finish(&mut self, mut pending: Box<PendingLookup>, found: Option<Found>) {
-        self.slots[usize::from(pending.is_in_archive)].free +=
-            usize::from(std::mem::take(&mut pending.has_slot));
+        self.slots[usize::from(pending.is_in_archive)].free += std::mem::take(&mut pending.slots);
         if let Some(search) = pending.search().filter(|_| found.is_some()) {
             lock(&self.shared.searches).note_answered(search);
         }

@@ -10,7 +10,7 @@ use wire::{SessionId, ShardId};
 
 use super::{
     findings::Findings,
-    reader::{Gathered, Reader, scope},
+    reader::{Gathered, Reader, is_short, scope},
     remote::{Remote, Want},
 };
 use crate::{
@@ -45,8 +45,8 @@ pub struct PendingLookup {
     /// every peer has been found to lack the copies too.
     pub needs_copies: bool,
     pub connection: Option<Arc<Connection>>,
-    /// Whether it holds one of the dispatcher's slots for lookups that fetch.
-    pub has_slot: bool,
+    /// How many it holds of the dispatcher's slots for lookups that fetch.
+    pub slots: isize,
     /// A peer has had no room on its link for bytes that it needs.
     pub is_refused: bool,
     pub remote: Remote,
@@ -96,7 +96,7 @@ impl PendingLookup {
             is_in_archive,
             is_beyond_request: false,
             connection: None,
-            has_slot: false,
+            slots: 0,
             is_refused: false,
             remote: Remote::default(),
             gathered: Gathered::default(),
@@ -152,6 +152,15 @@ impl PendingLookup {
             .filter(|_| !holds(&shared.data_dir.server()))
     }
 
+    /// They stand for its memory. From the archive, every lookup fetches whole row groups.
+    pub fn slots_wanted(&self) -> isize {
+        match &self.lookup {
+            _ if self.is_in_archive => 1,
+            Lookup::Session { seqs, .. } if is_short(seqs) => 1,
+            _ => 4,
+        }
+    }
+
     /// What its findings are kept under.
     pub fn search(&self) -> Option<(ShardId, SessionId)> {
         match self.lookup {
@@ -188,7 +197,7 @@ impl PendingLookup {
     pub fn run(&mut self, shared: &Shared) -> Outcome {
         // One with a slot must first trade it for the other kind.
         let may_turn =
-            !self.is_in_archive && !self.has_slot && matches!(self.lookup, Lookup::Session { .. });
+            !self.is_in_archive && self.slots == 0 && matches!(self.lookup, Lookup::Session { .. });
         match self.try_repeatedly(shared) {
             Outcome::Finished(Some(Found::ArchiveUnavailable)) if may_turn => {
                 self.turn_to_archive();

@@ -34,8 +34,17 @@ use crate::{
 /// again, and this is half a page.
 const SEEK_AFTER_PASSING: usize = 256;
 
-/// A search that has passed over this many segments, and must wait for the next, asks for as many more with it.
+/// A search that has passed over a segment, and must wait for the next, asks for this many more with it.
 const LOOK_AHEAD: usize = 8;
+
+/// A lookup of up to this many reports is short. A parked vehicle's are each in a segment of their own.
+const FEW_REPORTS: u64 = 16;
+/// A short lookup that must wait for a page asks for up to this many more with it.
+const PAGES_AHEAD: usize = 2;
+
+pub fn is_short(seqs: &Range<u64>) -> bool {
+    seqs.end.saturating_sub(seqs.start) <= FEW_REPORTS
+}
 
 /// The part that a lookup reads, and the flushes that it may need that part of.
 pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
@@ -226,7 +235,7 @@ impl<'a> Reader<'a> {
         opened: &mut Opened<'a>,
     ) -> Result<Result<Option<Range<u64>>, Obstacle>, Error> {
         let held = self.held(places.next().expect("there is one"), session, opened);
-        if passed >= LOOK_AHEAD && matches!(held, Err(Error::WouldBlock)) {
+        if passed > 0 && matches!(held, Err(Error::WouldBlock)) {
             for place in places
                 .take(LOOK_AHEAD)
                 .filter(|it| self.is_on_other_disks(*it))
@@ -236,6 +245,33 @@ impl<'a> Reader<'a> {
             }
         }
         held
+    }
+
+    /// Notes what the segments after `place` lack for `seqs`, so that one round trip fetches it with what that one lacks.
+    /// Any other trouble is met again in its turn.
+    fn read_ahead(&self, place: usize, session: SessionId, mut seqs: Range<u64>) {
+        let is_alike = |it: &usize| match self.segments[place].archived {
+            Some(_) => self.segments[*it].archived.is_some(),
+            None => self.is_on_other_disks(*it),
+        };
+        let (lacked_copy, mut pages) = (self.lacks_copy.get(), 0);
+        for place in (place + 1..self.segments.len()).take_while(is_alike) {
+            if seqs.is_empty() || pages == PAGES_AHEAD {
+                break;
+            }
+            match self.held(place, session, &mut Opened::new()) {
+                Ok(Ok(None)) => {}
+                Ok(Ok(Some(held))) if let Ok(Ok(part)) = self.open(place) => {
+                    let part = part.for_reading(seqs.end - seqs.start);
+                    let _ = interleave(&[part], (session, held.start), |_| {
+                        Ok(ControlFlow::Break(()))
+                    });
+                    (seqs.start, pages) = (held.end, pages + 1);
+                }
+                _ => break,
+            }
+        }
+        self.lacks_copy.set(lacked_copy);
     }
 
     /// The first of `seqs` whose position is at least `since`, or their end. Positions never fall, so it bisects.
@@ -380,9 +416,19 @@ impl<'a> Reader<'a> {
                     continue;
                 }
             };
+            let read_ahead = |error: &Error| {
+                if matches!(error, Error::WouldBlock) && is_short(&seqs) {
+                    self.read_ahead(place, session, held.end..seqs.end);
+                }
+            };
             let unread = next.max(held.start)..held.end;
+            let part = part.for_reading(unread.end.min(seqs.end).saturating_sub(unread.start));
             let from = match reports.is_empty() {
-                true => (session, self.first_since(&part, session, unread, since)?),
+                true => (
+                    session,
+                    self.first_since(&part, session, unread, since)
+                        .inspect_err(read_ahead)?,
+                ),
                 false => (session, unread.start),
             };
             if from.1 == held.end {
@@ -421,7 +467,7 @@ impl<'a> Reader<'a> {
                 }
                 Ok(ControlFlow::Break(Some(report.seq)))
             });
-            stopped_at = visited?.break_value().flatten();
+            stopped_at = visited.inspect_err(read_ahead)?.break_value().flatten();
             if stopped_at.is_some() || !reports.is_empty() && Instant::now() >= self.page_due {
                 break;
             }
