@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! group-5f0c…/backups/12/0-0-3-7-90210-17…  shard 12's latest backup, named by its rank
-//! group-5f0c…/layouts/9c41…-1               a layout that backups share, in a large group
+//! group-5f0c…/layouts/20826-9c41…-1         a layout that a day's backups share, in a large group
 //! group-5f0c…/holds/12/objects              the names of its objects that must not be deleted yet
 //! ```
 //!
@@ -38,12 +38,7 @@ pub fn groups(store: &Store) -> Result<Vec<u64>, Error> {
 /// A listing of several pages may miss one that is being replaced, so a folder that it shows nothing of is looked at again.
 pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Error> {
     let shards = shards(store, group)?;
-    let listed = store.names(&format!("group-{group:016x}/backups"))?;
-    let found = BTreeSet::from_iter(listed.iter().filter_map(|it| {
-        let (shard, name) = it.split_once('/')?;
-        Some((ShardId(shard.parse().ok()?), Rank::from_name(name)?))
-    }));
-    let mut latest = BTreeMap::from_iter(found);
+    let mut latest = BTreeMap::from_iter(listed(store, group)?);
     for shard in shards {
         for _ in 0..MAX_READS {
             if !latest.contains_key(&shard) {
@@ -52,6 +47,15 @@ pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Erro
         }
     }
     Ok(latest)
+}
+
+/// Every backup that one listing shows.
+pub(crate) fn listed(store: &Store, group: u64) -> Result<BTreeSet<(ShardId, Rank)>, Error> {
+    let names = store.names(&format!("group-{group:016x}/backups"))?;
+    Ok(BTreeSet::from_iter(names.iter().filter_map(|it| {
+        let (shard, name) = it.split_once('/')?;
+        Some((ShardId(shard.parse().ok()?), Rank::from_name(name)?))
+    })))
 }
 
 /// The shards that have a folder of backups. Unlike a backup's name, that stays while the backup is replaced.

@@ -9,7 +9,12 @@ use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Work, connect, spawn};
-use crate::{backups, disk::checksummed, layouts::Stored, shared::Shared};
+use crate::{
+    backups,
+    disk::checksummed,
+    layouts::{self, Stored},
+    shared::Shared,
+};
 
 /// In a pause no backup is deleted, since a program that copies the store may have listed it. But vehicles may be
 /// enrolled all through a long one, so beyond this many each replaces the last.
@@ -87,8 +92,15 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         true => shared.data_dir.tuning().layout_bytes_apart,
         false => usize::MAX,
     };
+    let tidies_after = layouts::is_chosen_to_check(&backup).then(|| shards_beside(&backup));
     let (path, backup) = (backups::path(group, shard, rank), backup.make(&key));
-    let bytes = checksummed::encode(&Stored::of(backup, apart_from, &connection.store)?);
+    let (bytes, tidies_after) = {
+        let stored = Stored::of(backup, apart_from, &connection.store)?;
+        (
+            checksummed::encode(&stored),
+            stored.layout.and(tidies_after),
+        )
+    };
     let checksum = connection.call(|store| {
         let mut upload = store.upload(&path);
         upload.write(&bytes)?;
@@ -112,5 +124,23 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         .iter()
         .filter(|it| !is_kept(it))
         .skip(if is_paused { KEPT_IN_A_PAUSE } else { 0 })
-        .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))
+        .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))?;
+    if let Some(shards) = tidies_after.filter(|_| !is_paused) {
+        let delete = |path: &String| connect(shared, Some(epoch))?.store.delete(path);
+        let unused = layouts::unused(store, group, &shards);
+        if let Err(error) = unused.and_then(|paths| paths.iter().try_for_each(delete)) {
+            tracing::debug!("cannot delete the layouts that no backup needs: {error}");
+        }
+    }
+    Ok(())
+}
+
+/// Those of its region, which have one store.
+fn shards_beside(backup: &Backup<Flush>) -> Vec<ShardId> {
+    let layout = &backup.group.layout;
+    let region = |id: &ShardId| Some(layout.region_of(layout.shards.get(id)?.placement.home));
+    layout
+        .shard_ids()
+        .filter(|id| region(id) == region(&backup.shard))
+        .collect()
 }
