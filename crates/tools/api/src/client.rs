@@ -4,7 +4,7 @@ use std::{
     io, iter,
     num::NonZeroU64,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use crate::{
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
     Summary, UnsafeRecovery, Vehicle,
     any_server::AnyServer,
+    fallbacks::Silences,
     feed,
     limiter::{Lane, Limiter, lane_of},
     names::Names,
@@ -51,6 +52,8 @@ pub struct Client {
     /// Serves the connections that blocking calls have opened.
     runtime: Arc<Runtime>,
     address: Arc<str>,
+    fallbacks: Arc<[String]>,
+    silences: Arc<Silences>,
     timeout: Duration,
     limiter: Arc<Limiter>,
     names: Arc<Names>,
@@ -162,6 +165,8 @@ impl Client {
             http,
             runtime: Arc::new(runtime),
             address: address.to_string().into(),
+            fallbacks: Arc::default(),
+            silences: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             limiter,
             names: Arc::default(),
@@ -176,6 +181,16 @@ impl Client {
     pub fn at(&self, address: impl ToString) -> Self {
         Self {
             address: address.to_string().into(),
+            ..self.clone()
+        }
+    }
+
+    /// Gives a query for a session's reports other servers to go to, in this order. It asks the next at once if one is
+    /// dead or cannot reach the shard, and after half a second in which one has answered nothing. It asks three at most.
+    #[must_use]
+    pub fn with_fallbacks(&self, addresses: impl IntoIterator<Item = impl ToString>) -> Self {
+        Self {
+            fallbacks: addresses.into_iter().map(|it| it.to_string()).collect(),
             ..self.clone()
         }
     }
@@ -215,7 +230,8 @@ impl Client {
         &self.address
     }
 
-    /// A session's reports from `start` on, including all that were acknowledged before the call.
+    /// A session's reports from `start` on, including all that were acknowledged before the call. If some have expired
+    /// or been erased, even during the call, it gives those after them.
     pub fn reports(&self, session: SessionId, start: Start) -> Result<Vec<Report>, Error> {
         self.runtime.block_on(self.reports_async(session, start))
     }
@@ -232,7 +248,7 @@ impl Client {
                 .client(self)
                 .page_async(session, start.into())
                 .await?;
-            reports.extend(paging.advance(page).reports);
+            append_without_a_gap(&mut reports, paging.advance(page));
         }
         Ok(reports)
     }
@@ -272,6 +288,22 @@ impl Client {
     }
 
     async fn page_async(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
+        if self.fallbacks.is_empty() {
+            return self.page_from_one(session, query).await;
+        }
+        let (began, own) = (Instant::now(), &*self.address);
+        let others = self.fallbacks.iter().map(String::as_str);
+        let addresses = Vec::from_iter(iter::once(own).chain(others.filter(|it| *it != own)));
+        let ask = |address| {
+            let client = self
+                .at(address)
+                .with_timeout(self.timeout.saturating_sub(began.elapsed()));
+            async move { client.page_from_one(session, query).await }
+        };
+        self.silences.ask(&addresses, ask).await
+    }
+
+    async fn page_from_one(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
         let request = || {
             self.request(Method::GET, &format!("sessions/{session}/reports"))
                 .query(&query)
@@ -831,6 +863,14 @@ impl Paging {
     }
 }
 
+/// A page that begins later than was asked shows that all before it have gone since they were read.
+fn append_without_a_gap(reports: &mut Vec<Report>, page: Page) {
+    if page.kept_from > reports.last().map(|it| it.seq + 1) {
+        reports.clear();
+    }
+    reports.extend(page.reports);
+}
+
 fn from_json<T: DeserializeOwned>(body: Bytes) -> serde_json::Result<T> {
     serde_json::from_slice(&body)
 }
@@ -860,21 +900,39 @@ fn is_revocation(error: &(dyn std::error::Error + 'static)) -> bool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_newest_reports_are_no_more_than_were_asked_for_though_the_vehicle_goes_on() {
+    fn page(seqs: std::ops::Range<u64>, end: u64) -> Page {
         let report = |seq| Report {
             made: None,
             seq,
             received: WallTime(0),
             payload: Bytes::new(),
         };
-        let page = |seqs: std::ops::Range<u64>, end| Page {
+        Page {
             reports: seqs.map(report).collect(),
             end,
             kept_from: None,
             erased: false,
             perhaps_incomplete: false,
+        }
+    }
+
+    #[test]
+    fn reports_that_expire_between_two_pages_leave_no_gap() {
+        let mut reports = Vec::new();
+        let after_expiry = Page {
+            kept_from: Some(6),
+            ..page(6..8, 10)
         };
+
+        for page in [page(0..4, 10), after_expiry, page(8..10, 10)] {
+            append_without_a_gap(&mut reports, page);
+        }
+
+        assert_eq!(reports, page(6..10, 10).reports);
+    }
+
+    #[test]
+    fn the_newest_reports_are_no_more_than_were_asked_for_though_the_vehicle_goes_on() {
         let mut paging = Paging::from(Start::Last(6));
 
         let given = [page(4..8, 10), page(8..12, 15)].map(|it| paging.advance(it).reports);

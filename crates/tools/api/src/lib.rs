@@ -14,6 +14,7 @@ mod client;
 pub mod commands;
 mod counters;
 pub mod credentials;
+mod fallbacks;
 pub mod feed;
 pub mod gateway;
 mod limiter;
