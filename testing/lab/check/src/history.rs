@@ -179,6 +179,14 @@ impl<'a> History<'a> {
             && (reports == 0 || position.next <= self.sent.by(at))
     }
 
+    /// How many of the session's reports may have expired by `at`. None is older than its first packet.
+    pub(crate) fn expirable(&self, context: &RunContext, at: Time) -> u64 {
+        context.workload.cluster.retention.map_or(0, |age| {
+            let then = Time(at.0.saturating_sub(age.as_micros() as u64));
+            self.sent.before(then).max(self.first_seq())
+        })
+    }
+
     pub(crate) fn queries(&self) -> impl Iterator<Item = (Time, &'a Query)> + use<'a> {
         self.seen.iter().filter_map(|item| match &item.what {
             Seen::Query(query) => Some((item.at, &**query)),

@@ -66,6 +66,7 @@ struct Job {
     vehicle: Vehicle,
     session: SessionId,
     asked: Asked,
+    fallbacks: usize,
     audit: bool,
 }
 
@@ -94,7 +95,12 @@ impl<'a> Readers<'a> {
             slice,
             ..
         } = self.world;
-        let QueryStream { per_s, last, .. } = &workload.queries[index];
+        let QueryStream {
+            per_s,
+            last,
+            fallbacks,
+            ..
+        } = &workload.queries[index];
         let Subjects { ours, share } = &self.world.subjects[index];
         let mean_gap = 1.0 / (share * per_s);
         let asked = if *last == 0 {
@@ -126,6 +132,7 @@ impl<'a> Readers<'a> {
                 vehicle,
                 session,
                 asked,
+                fallbacks: *fallbacks,
                 audit: false,
             };
             let (finish, remote) = (finish.clone(), remote.clone());
@@ -176,6 +183,7 @@ impl<'a> Readers<'a> {
                     vehicle,
                     session,
                     asked: Asked::From(0),
+                    fallbacks: 0,
                     audit: true,
                 };
                 self.note(job, self.runtime.block_on(job.run(remote)));
@@ -213,7 +221,7 @@ impl Job {
             return Err("the driver was behind, so it was never sent".into());
         }
         let server = remote
-            .announced_server(&mut rand::rng())
+            .announced_server(self.fallbacks, &mut rand::rng())
             .ok_or("no server is announced")?;
         let start = match self.asked {
             Asked::From(seq) => Start::From(seq),

@@ -187,13 +187,26 @@ impl Remote {
         Ok(())
     }
 
-    pub(crate) fn announced_server(&self, rng: &mut impl Rng) -> Option<Server> {
-        let servers = lock(&self.0.servers);
-        servers
-            .iter()
-            .filter(|known| known.announced)
-            .choose(rng)
-            .map(|known| known.server.clone())
+    /// Its client has up to that many `fallbacks`, each in a site of its own.
+    pub(crate) fn announced_server(&self, fallbacks: usize, rng: &mut impl Rng) -> Option<Server> {
+        let (servers, mut chosen) = (lock(&self.0.servers), Vec::<&Server>::new());
+        while chosen.len() <= fallbacks {
+            let announced = servers
+                .iter()
+                .filter(|it| it.announced)
+                .map(|it| &it.server);
+            let is_elsewhere =
+                |it: &&Server| chosen.iter().all(|other| other.name.site != it.name.site);
+            match announced.filter(is_elsewhere).choose(rng) {
+                Some(server) => chosen.push(server),
+                None => break,
+            }
+        }
+        let (&first, others) = chosen.split_first()?;
+        let api = first
+            .api
+            .with_fallbacks(others.iter().map(|it| it.api.address()));
+        Some(Server { api, ..*first })
     }
 
     pub(crate) fn addresses(&self, names: &[ServerName]) -> Vec<SocketAddr> {

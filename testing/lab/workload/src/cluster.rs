@@ -34,6 +34,8 @@ pub struct Cluster {
     pub archive: bool,
     /// `None` leaves it to the product.
     pub archive_after: Option<Duration>,
+    /// The age at which reports expire. `None` keeps them for ever.
+    pub retention: Option<Duration>,
     /// Whether servers may hand the kernel several replies in one buffer, which real anycast does not allow.
     pub segmentation_offload: bool,
 }
@@ -80,6 +82,7 @@ impl Cluster {
         Ok(Self {
             archive,
             archive_after,
+            retention: keys.optional("retention_s")?.map(|Interval(age)| age),
             segmentation_offload: keys.optional("segmentation_offload")?.unwrap_or(true),
             sites,
             servers_per_site,

@@ -135,6 +135,10 @@ pub struct QueryStream {
     pub vehicles: VehicleFilter,
     /// Read from this many acknowledged reports back; 0 is the whole session.
     pub last: u64,
+    /// How many other servers the client is given for each query.
+    // It saves the queries that are sent to a server just before routes leave it. Off by default, since that server's own
+    // late answer is then never judged. Turn it on to time queries through faults. See journal/queries-in-the-dark.md.
+    pub fallbacks: usize,
 }
 
 impl QueryStream {
@@ -143,6 +147,7 @@ impl QueryStream {
             per_s: keys.required::<Amount>("per_s")?.0,
             vehicles: VehicleFilter::parse(keys, workload)?,
             last: keys.optional("last")?.unwrap_or(0),
+            fallbacks: keys.optional("fallbacks")?.unwrap_or(0),
         })
     }
 }

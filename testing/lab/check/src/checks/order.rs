@@ -12,7 +12,8 @@ pub(super) fn check(context: &RunContext, history: &History, findings: &mut Find
         let Ok(reports) = &query.answer else { continue };
         findings.examined(Check::InOrder, reports.len());
         let ended = began + query.took();
-        let problem = out_of_sequence(query.asked, reports).or_else(|| {
+        let expirable = history.expirable(context, ended);
+        let problem = out_of_sequence(query.asked, reports, expirable).or_else(|| {
             reports
                 .iter()
                 .find_map(|report| not_as_sent(context, history, report, ended))
@@ -27,10 +28,10 @@ pub(super) fn check(context: &RunContext, history: &History, findings: &mut Find
     }
 }
 
-fn out_of_sequence(asked: Asked, reports: &[Returned]) -> Option<String> {
+fn out_of_sequence(asked: Asked, reports: &[Returned], expirable: u64) -> Option<String> {
     let first = reports.first()?.seq;
     if let Asked::From(from) = asked
-        && first != from
+        && !(from..=from.max(expirable)).contains(&first)
     {
         return Some(format!(
             "asked from report {from}, and its answer starts at {first}"

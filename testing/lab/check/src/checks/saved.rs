@@ -5,6 +5,8 @@
 //! stopped, show how many copies there are. And an ack either states the session's position or finds a gap, so a loss shows
 //! at the vehicle's next packet, even in a session that nobody queries.
 
+use std::ops::Range;
+
 use workload::ServerName;
 
 use super::{Check, Findings};
@@ -37,7 +39,8 @@ fn check_queries(context: &RunContext, history: &History, findings: &mut Finding
             Ok(reports) => {
                 findings.examined(Check::ReadBack, 1);
                 let acknowledged = history.acknowledged.before(began);
-                if let Some(seq) = first_omitted(query.asked, reports, acknowledged) {
+                let kept = history.expirable(context, began + query.took())..acknowledged;
+                if let Some(seq) = first_omitted(query.asked, reports, kept) {
                     let evidence = format!(
                         "{} omits report {seq}, though {acknowledged} were acknowledged",
                         what()
@@ -62,7 +65,7 @@ fn check_queries(context: &RunContext, history: &History, findings: &mut Finding
     }
 }
 
-fn first_omitted(asked: Asked, reports: &[Returned], acknowledged: u64) -> Option<u64> {
+fn first_omitted(asked: Asked, reports: &[Returned], kept: Range<u64>) -> Option<u64> {
     let mut returned: Vec<u64> = reports.iter().map(|report| report.seq).collect();
     returned.sort_unstable();
     let from = match asked {
@@ -71,10 +74,10 @@ fn first_omitted(asked: Asked, reports: &[Returned], acknowledged: u64) -> Optio
         Asked::Last(count) => returned
             .last()
             .map_or(0, |last| last.saturating_add(1))
-            .max(acknowledged)
+            .max(kept.end)
             .saturating_sub(count),
     };
-    (from..acknowledged).find(|seq| returned.binary_search(seq).is_err())
+    (from.max(kept.start)..kept.end).find(|seq| returned.binary_search(seq).is_err())
 }
 
 fn check_disks(context: &RunContext, history: &History, findings: &mut Findings) {

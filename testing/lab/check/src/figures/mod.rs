@@ -55,6 +55,9 @@ pub struct Figures {
     pub query_ms: Queries,
     /// With `#` for each number in the message.
     pub query_errors_by_reason: BTreeMap<String, u64>,
+    /// Both go by the second in which the queries were due.
+    pub query_errors_by_second: BTreeMap<u64, u64>,
+    pub query_p99_ms_by_second: BTreeMap<u64, Option<f64>>,
     pub driver_lag_ms: Summary,
     /// The longest that a driver put off a backlog's packet or a hello, to send fresh reports first.
     pub driver_put_off_ms: Option<f64>,
@@ -215,6 +218,10 @@ impl Tally {
                 answers_by_second: traffic.answers,
             },
             query_errors_by_reason: traffic.query_errors,
+            query_errors_by_second: traffic.errors,
+            query_p99_ms_by_second: (traffic.query_times_by_second.iter())
+                .map(|(&second, times)| (second, times.summary().p99))
+                .collect(),
             driver_lag_ms: traffic.lag.summary(),
             driver_put_off_ms: strains()
                 .map(|[us, ..]| us)

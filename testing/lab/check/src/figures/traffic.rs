@@ -26,6 +26,8 @@ pub(super) struct Traffic {
     pub(super) query_errors: BTreeMap<String, u64>,
     /// By the second in which they were due.
     pub(super) answers: BTreeMap<u64, u64>,
+    pub(super) errors: BTreeMap<u64, u64>,
+    pub(super) query_times_by_second: BTreeMap<u64, Distribution<2>>,
     pub(super) attacks: BTreeMap<AttackKind, u64>,
     pub(super) bytes_from_attackers: u64,
     pub(super) bytes_to_attackers: u64,
@@ -75,9 +77,12 @@ impl Traffic {
         self.queries += 1;
         if let Err(error) = &query.answer {
             *self.query_errors.entry(without_numbers(error)).or_default() += 1;
+            *self.errors.entry(due.as_secs()).or_default() += 1;
         }
         if query.answer.is_ok() || query.took() >= Query::TIMEOUT {
             self.query_times.add_time(query.took());
+            let second = self.query_times_by_second.entry(due.as_secs());
+            second.or_default().add_time(query.took());
         }
     }
 
@@ -115,6 +120,13 @@ impl Traffic {
         }
         for (second, answers) in other.answers {
             *self.answers.entry(second).or_default() += answers;
+        }
+        for (second, errors) in other.errors {
+            *self.errors.entry(second).or_default() += errors;
+        }
+        for (second, times) in other.query_times_by_second {
+            let ours = self.query_times_by_second.entry(second);
+            ours.or_default().merge(&times);
         }
         other
             .attacks

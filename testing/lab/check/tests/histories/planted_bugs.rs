@@ -322,6 +322,47 @@ fn an_answer_that_is_cut_short_at_the_front_is_caught() {
 }
 
 #[test]
+fn a_report_that_expires_before_its_time_is_caught() {
+    let mut history = History::good();
+    let text = history
+        .workload
+        .source
+        .replace("rekey_period_s", "retention_s = 10, rekey_period_s");
+    history.workload = workload::Workload::parse(&text).unwrap();
+    history.query(20_500, VAN, Asked::From(0), 11..21);
+    history.query(45_000, VAN, Asked::Last(3), []);
+    history.passes();
+
+    for (at, asked, seqs, checks, words) in [
+        (
+            20_500,
+            Asked::From(0),
+            12..21,
+            &[Check::ReadBack, Check::InOrder][..],
+            "omits report 11",
+        ),
+        (
+            20_500,
+            Asked::From(15),
+            14..21,
+            &[Check::InOrder],
+            "starts at 14",
+        ),
+        (
+            38_500,
+            Asked::Last(3),
+            0..0,
+            &[Check::ReadBack],
+            "omits report 29",
+        ),
+    ] {
+        let mut history = history.clone();
+        history.query(at, VAN, asked, seqs);
+        history.fails(checks, words);
+    }
+}
+
+#[test]
 fn a_skipped_sequence_number_is_caught() {
     let mut history = History::good();
     history.query(5_500, VAN, Asked::From(0), [0, 1, 2, 4, 5]);

@@ -10,6 +10,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     net::SocketAddr,
+    num::NonZeroU64,
     path::Path,
     process::Command,
     sync::Mutex,
@@ -21,7 +22,7 @@ use anyhow::{bail, ensure};
 use api::{ArchiveProbe, ProbeStep};
 use authority::Authority;
 use check::record::{Note, Time};
-use directory::{Archive, Member, ServerId};
+use directory::{Archive, Mandate, Member, ServerId};
 use rayon::prelude::*;
 use workload::{ServerName, Workload};
 
@@ -142,6 +143,13 @@ impl<'a> Group<'a> {
             );
         }
         group.archive_after(workload.cluster.archive_after)?;
+        if let Some(age) = workload.cluster.retention {
+            let age_s = NonZeroU64::new(age.as_secs_f64().ceil() as u64);
+            group.insist("its retention", |server| {
+                group.mandate(server, |it| it.allow_age(age_s.map(NonZeroU64::get)))?;
+                server.api.retain(age_s)
+            })?;
+        }
         Ok(group)
     }
 
@@ -153,10 +161,7 @@ impl<'a> Group<'a> {
         let after_s = age.map_or(Archive::DEFAULT_AFTER_S, |age| {
             age.as_secs_f64().ceil().max(1.0) as u64
         });
-        let (archive, deadline) = (
-            Archive::new(store.url(), after_s),
-            Instant::now() + START_TIMEOUT,
-        );
+        let archive = Archive::new(store.url(), after_s);
         let set = |server: &Server| {
             // As in `wrenfield archive set`, the probe leaves the group's mark in the store.
             for step in [
@@ -171,20 +176,45 @@ impl<'a> Group<'a> {
                     step,
                 })?;
             }
-            // A group on version 1 has no mandate, and needs none.
-            if let Some(present) = server.api.directory()?.mandate
-                && !present.allows_archive(Some(&archive))
-            {
-                let mandate = directory::Mandate::for_just(Some(&archive), None);
-                _ = (server.api)
-                    .set_mandate(&self.authority.sign(mandate.following(&present, 0)))?;
-            }
+            self.mandate(server, |it| {
+                if !it.allows_archive(Some(&archive)) {
+                    *it = Mandate::for_just(Some(&archive), None);
+                }
+            })?;
             server.api.set_archive(Some(&archive), 0)
         };
+        self.insist("its archive", set)
+    }
+
+    /// Has the root sign a `change`, unless there is none. A group on version 1 has no mandate, and needs none.
+    fn mandate(
+        &self,
+        server: &Server,
+        change: impl FnOnce(&mut Mandate),
+    ) -> Result<(), api::Error> {
+        let Some(present) = server.api.directory()?.mandate else {
+            return Ok(());
+        };
+        let mut mandate = present.clone();
+        change(&mut mandate);
+        if mandate != present {
+            let signed = self.authority.sign(mandate.following(&present, 0));
+            _ = server.api.set_mandate(&signed)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats a change of `setting` until it is done.
+    fn insist(
+        &self,
+        setting: &str,
+        set: impl Fn(&Server) -> Result<api::Progress, api::Error>,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
         while !set(self.running()[0]).is_ok_and(|progress| progress.is_done()) {
             ensure!(
                 Instant::now() < deadline,
-                "the group did not take its archive; see logs/"
+                "the group did not take {setting}; see logs/"
             );
             thread::sleep(START_POLL);
         }

@@ -5,7 +5,7 @@ use std::{fs, thread, time::Duration};
 use check::record::{Contents, Note};
 use rustix::process::{Signal, kill_process};
 
-use super::running::{Running, event};
+use super::running::{Running, event, workload};
 use crate::rig::{is_root_or_skip, wait_until};
 
 #[test]
@@ -202,4 +202,20 @@ fn a_partitioned_server_hears_no_peer_but_still_answers_its_api() {
         wait_until("it to hear its peers again", || heard() > before);
         drill.passes();
     }
+}
+
+#[test]
+fn queries_with_fallbacks_are_answered_while_routes_still_lead_to_a_dead_and_a_paused_server() {
+    let events = "converge_s = 9\n".to_owned()
+        + &event("at_s = 1, do = 'stop', servers = 'server:1.1', how = 'kill', for_s = 7")
+        + &event("at_s = 1, do = 'pause', servers = 'server:1.2', for_s = 7");
+    let workload = workload(9, &events).replace("per_s = 5\n", "per_s = 20\nfallbacks = 2\n");
+
+    let result = Running::play(&workload).passes();
+
+    assert_eq!(
+        result["query_ms"]["errors"], 0,
+        "{}",
+        result["query_errors_by_reason"]
+    );
 }
