@@ -50,7 +50,6 @@ pub enum Input {
         came: Instant,
     },
     Worked {
-        worker: usize,
         pending: Option<(Outcome, Box<PendingLookup>)>,
     },
     FromArchive {
@@ -159,8 +158,8 @@ impl Dispatcher {
                         self.on_call_ended(from, purpose, Some(reply));
                     }
                 }
-                Some(Input::Worked { worker, pending }) => {
-                    self.workers.on_idle(worker);
+                Some(Input::Worked { pending }) => {
+                    self.workers.on_worked();
                     pending
                         .into_iter()
                         .for_each(|(outcome, pending)| self.on_outcome(pending, outcome));
@@ -185,6 +184,7 @@ impl Dispatcher {
             || !self.new.is_empty()
             || !self.nearly_done.is_empty()
             || !self.fetching.is_empty()
+            || self.workers.has_any_waiting()
             || are_slots_awaited
     }
 
@@ -410,6 +410,11 @@ impl Dispatcher {
         while let Some(pending) = self.new.shed(elapsed) {
             self.finish(pending, Some(Found::Overloaded));
         }
+        while let Some(work) = self.workers.take_back() {
+            if let Work::Lookup(pending) = work {
+                self.finish(pending, None);
+            }
+        }
         while let Some(work) = self.next_work(now) {
             match work {
                 work if now < work.deadline() => self.workers.give(work),
@@ -419,9 +424,9 @@ impl Dispatcher {
         }
     }
 
-    /// With no worker idle, it gives only work whose time is up.
+    /// While the workers have no room, it gives only work whose time is up.
     fn next_work(&mut self, now: Instant) -> Option<Work> {
-        match self.workers.has_idle() {
+        match self.workers.has_room() {
             true => self
                 .nearly_done
                 .pop_front()
