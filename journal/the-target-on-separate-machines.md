@@ -100,6 +100,7 @@ One machine lost over half of its cores to its host throughout, and its servers 
 
 **The question.** When two sites went dark, the software network filled before any server did. What do four-core servers do with three times their load when it really reaches them, when routes take 10 s,
 and while some vehicles reach another site with every packet? One machine has too few cores for ten such servers and their drivers.
+And what holds a backlog back on such machines, when no loop is full and no packet is lost?
 
 ## What is left
 
