@@ -18,6 +18,7 @@ const LATELY: Duration = Duration::from_secs(1);
 pub(super) struct Peer {
     pub incarnation: Incarnation,
     pub recovery: RecoveryState,
+    pub marked_at: Index,
     pub joined_at: Index,
     pub heard_at: Duration,
 }
@@ -71,6 +72,7 @@ impl Replica {
             Peer {
                 incarnation: header.from,
                 recovery: header.recovery,
+                marked_at: header.marked_at,
                 joined_at: header.joined_at,
                 heard_at: now,
             },

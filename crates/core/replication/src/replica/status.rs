@@ -90,10 +90,14 @@ impl Replica {
     fn follower_status(&self, server: ServerId) -> Option<FollowerStatus> {
         let leadership = self.leadership.as_ref()?;
         let follower = leadership.followers.get(&server);
+        // One that was away cannot stand in for two others until it knows that its return was committed.
+        let applied = self.peers.get(&server).map_or(0, |it| it.marked_at);
+        let has_every_mark = self.all_marks_for(server).all(|it| it.index <= applied);
         Some(FollowerStatus {
             server,
             live: follower.is_some_and(|it| it.is_live()),
-            recovered: follower.is_some_and(|it| it.recovery == RecoveryState::Recovered),
+            recovered: follower
+                .is_some_and(|it| it.recovery == RecoveryState::Recovered && has_every_mark),
             caught_up: follower.is_some_and(|it| leadership.is_caught_up(it)),
             acked: follower.map_or(0, |it| it.acked),
         })

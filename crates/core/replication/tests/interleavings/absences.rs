@@ -145,3 +145,30 @@ fn status_names_it_only_if_its_return_would_help() {
     bench.remove(1, &[3, 4]);
     assert_eq!(bench.status(1).waiting_for, [ServerId(5)]);
 }
+
+#[test]
+fn status_does_not_count_on_it_until_it_knows_of_its_return() {
+    let mut bench = with_one_away();
+    let is_counted_on = |bench: &Bench| {
+        let mut followers = bench.status(1).followers.into_iter();
+        let follower = followers.find(|it| it.server == ServerId(5)).unwrap();
+        assert!(follower.live);
+        follower.recovered
+    };
+    lead(&mut bench, &[2, 5], 3, false);
+    assert!(!is_counted_on(&bench));
+    // Its return commits, but it does not hear of that.
+    bench.propose(1, "later");
+    bench.tick(1, 1);
+    let asked = bench.intercept(1, 5);
+    bench.deliver(1, 5, asked);
+    let answers = bench.intercept(5, 1);
+    (0..6).for_each(|_| bench.round_trip(1, &FOUR));
+    assert_eq!(bench.server(1).applied, ["later"]);
+    bench.deliver(5, 1, answers);
+    assert!(!bench.status(5).recovered);
+    assert!(!is_counted_on(&bench));
+
+    lead(&mut bench, &ALL, 10, false);
+    assert!(is_counted_on(&bench));
+}
