@@ -94,7 +94,7 @@ At `a103809b`, with 16 servers on each of 30 six-core machines, 8 to 70 ms apart
 | 240 to 270 | A site dies | 136 ms; 1.3 s |
 | 270 to 300 | It stays dead | 5.3 s; 9.7 s |
 
-One machine lost over half of its cores to its host throughout, and its servers left and rejoined the routes 25 times in the flap. It may explain the first 170 s. We have no explanation of the last 30.
+One machine lost over half of its cores to its host throughout, and its servers left and rejoined the routes 25 times in the flap. It may explain the first 170 s. The last 30 are [explained below](#two-wrong-readings-of-the-earlier-runs).
 
 ## With the network out of the way
 
@@ -102,8 +102,47 @@ One machine lost over half of its cores to its host throughout, and its servers 
 and while some vehicles reach another site with every packet? One machine has too few cores for ten such servers and their drivers.
 And what holds a backlog back on such machines, when no loop is full and no packet is lost?
 
-## What is left
+**The method.** `wrenfield-lab load --trunk` packs up to 30 datagrams or so into one, and `wrenfield-lab trunk` unpacks them on the server's machine, on cores that the server does not have.
+The server still takes each datagram from its own socket. It adds about 1.5 ms to a wait. The devices then dropped almost nothing. All else was as above, but the builds had thin link-time optimisation.
 
-- Vehicles do not back off when acks are lost in bulk, and bulk takes loss for room when the slowest link has no queue.
-- A server that its host starves counts as busy, and so stays in the routes.
-- No group has been soaked for an hour.
+| At `93c92401`, one run each | Aim | `third` | `neighbours-dark`: sites 1 and 2; 4 and 5 |
+|---|---|---|---|
+| Checks | Hold | Held | Held |
+| A calm second's p99: median, worst | | 145, 208 ms | 133, 161 ms, with 3% sprayed |
+| The backlog: cleared in; others' worst second | 90 s; 500 ms | **101 s**; 416 ms | |
+| Sites go dark, until routes have moved | | 3.4 s, with routes that take 1 s | 13.4 s; 12.3 s, with routes that take 10 |
+| From 3 s after that | 1 s | 258 ms | 856 ms; 430 ms |
+| Their return | | 498 ms | 606 ms; 589 ms |
+| Datagrams a report | 2.3 | | 2.11 |
+
+So the 18 s had been the network's. A neighbour took 100,000 reports a second on 0.8 to 1.0 of a core, and 220,000 datagrams a second while the retries came.
+**Handing over was used.** The dark sites' leads had gone to the nearest voters, so site 3 led seven shards of ten just as it got the vehicles. One of its servers gave up two within 2 s. There was no run without it.
+
+### What holds a backlog back
+
+One server of that `third` lost over four of its eight cores to its host throughout. But the last shard to clear was its neighbour's, which stayed at its floor for 34 s. Its vehicles had by then been told to wait for so long that the last 36 s had almost no refusals, and idle servers.
+
+We suspected the pacing of flushes, and stripes. So a build that printed each leader's lags and each gate's credit played the same backlog, on other machines, with 15 to 30 ms between three groups of sites.
+It cleared in about 42 s, and was not judged. Flushes held at most about half of their budget. The limit was the slowest follower's lag, at 25 to 55 ms, as designed. **The stall did not recur, so its cause is unknown.**
+The trace did show that shards on the same five servers share unevenly, by as much as 40 to 1 for some seconds. That costs nothing while another shard has a backlog to send.
+
+### `target.toml` again
+
+At `d0d0e9a7`, with that printing in it, and 16 drivers. All 618 million reports were acknowledged, and all 12 checks held in each sample.
+
+| | Aim | The median second's p99; the worst |
+|---|---|---|
+| Calm | 150 ms | 153; 510 ms in the first 40 s. 130; 198 ms after the backlog |
+| The backlog, which cleared in 74 s | 90 s; 500 ms | At most 333 ms, but for 4 s that reached **1.7 s** |
+| The reboots; the flap and the rekey | 1 s; 500 ms | 224 ms; 241 ms at worst |
+| A disk is lost; it is rebuilt | 3 s; 1 s | 1.5 s; 465 ms at worst |
+| Two sites go dark; from 3 s later | 3 s; 1 s | **3.1 s**; 338 ms, but for 4 s that reached **2.4 s** |
+| Queries: failed; p99 | 0.5%; 200 ms | **1.7%; 790 ms** |
+
+In each of those two spikes, a leader's host had taken over four of its eight cores, and its syncs took 90 ms. It gave up its lead after about 4 s.
+Of the failed queries, 92% were refused for want of room, nearly all while history had to be decoded. The rebuilt disk did not yet have all of its history when the run ended, 135 s later.
+
+### Two wrong readings of the earlier runs
+
+- **The 3.8 s was not the rebuild's.** Two starved servers of another site had left the routes. The third got all of their vehicles, and its network dropped 20,000 packets a second.
+- **The last 30 s of `480.toml` were a driver's.** Its host took up to five of its eight cores from 276 s on. It alone had a queue, of 146,000 reports, and the servers that we watched took no longer to acknowledge.
