@@ -102,10 +102,8 @@ impl DiskOutbox {
         let unreadable = Arc::clone(&flash.unreadable);
         let outbox = FlashOutbox::open(flash, owner);
         check_read(&unreadable).map_err(failed)?;
-        let mut outbox = outbox.map_err(refused)?;
-        outbox.flash().scanned = None;
         Ok(Self {
-            outbox,
+            outbox: outbox.map_err(refused)?,
             capacity,
             unreadable,
         })
@@ -213,7 +211,8 @@ struct FileFlash {
     last_error: Option<io::Error>,
     unreadable: Unreadable,
     puts_off_syncs: bool,
-    /// While the outbox opens, the sector last read and its bytes. A scan makes millions of short reads.
+    /// Until the first write, the sector last read and its bytes. A scan makes millions of short reads, and a new outbox
+    /// scans again before it writes.
     scanned: Option<RefCell<(u32, Vec<u8>)>>,
 }
 
@@ -268,6 +267,7 @@ impl Flash for FileFlash {
     }
 
     fn write(&mut self, address: u32, bytes: &[u8]) {
+        self.scanned = None;
         if self.unreadable.get().is_some() {
             return;
         }

@@ -204,7 +204,10 @@ impl<F: Flash> FlashOutbox<F> {
                 .map_or(self.front_hint, |record| record.place)
         };
         self.front_hint = if self.is_empty() { self.head } else { front() };
-        self.cursor.set((self.state.front, self.front_hint));
+        // What is sent next follows what was read last, which may be a whole window past the front.
+        if !(self.state.front..self.back).contains(&self.cursor.get().0) {
+            self.cursor.set((self.state.front, self.front_hint));
+        }
     }
 
     /// The sectors that may hold reports, or are about to.
