@@ -23,6 +23,15 @@ fn prefetch_bytes(start: *const u8, bytes: usize) {
     }
 }
 
+/// Likewise for about as much as a typical report takes, from where `bytes` begin. A loop over their true length
+/// would be mispredicted.
+#[inline]
+pub fn prefetch_report(bytes: &[u8]) {
+    for line in 0..3 {
+        prefetch_line(bytes.as_ptr().wrapping_add(line * CACHE_LINE_BYTES));
+    }
+}
+
 /// Likewise, for only the line in which `item` begins.
 #[inline]
 pub fn prefetch_start<T>(item: &T) {

@@ -9,17 +9,23 @@ use keys::{ClockOffset, GroupTime};
 use wire::SessionId;
 
 use super::entry::{Record, Records};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_report};
 
 /// Half a megabyte of typical reports.
 const RECORDS_IN_A_SLICE: usize = 4096;
+const SPANS: usize = 2 * RECORDS_IN_A_SLICE;
 /// Each slice looks at every entry, so with very many it must be larger.
 const RECORDS_FOR_EACH_ENTRY: usize = 2;
 /// Sessions may lie far closer together in the next slice than they did in the last.
 const MAX_WIDENING: u64 = 16;
-/// The processor cannot follow so many entries by itself. It is told of this much of an entry, so many turns ahead.
-const PREFETCH_BYTES: usize = 640;
-const PREFETCH_AHEAD: usize = 3;
+/// The processor cannot follow so many entries by itself. So many turns ahead, it is told of as much of an entry as
+/// the last slice took from an average one, and this much more.
+const PREFETCH_EXTRA_BYTES: usize = 384;
+const PREFETCH_AHEAD: usize = 2;
+/// It does follow a longer stretch.
+const MAX_PREFETCH_BYTES: usize = 4096;
+/// Encoding pushes a slice out of the nearest caches, so each record is asked for again, so many records ahead.
+const RECORDS_AHEAD: usize = 12;
 
 pub(super) struct Merge<'a> {
     entries: Vec<(&'a [u8], Records<'a>)>,
@@ -27,9 +33,12 @@ pub(super) struct Merge<'a> {
     heads: Vec<(SessionId, u32)>,
     /// Each is a session, an entry's place and an offset in that, as one number because that compares without a branch.
     slice: Vec<u128>,
+    /// For sorting it.
+    spare: Vec<u128>,
     taken: usize,
     /// How far the next slice reaches past its first session.
     width: u64,
+    prefetch_bytes: usize,
 }
 
 impl<'a> Merge<'a> {
@@ -45,8 +54,10 @@ impl<'a> Merge<'a> {
             heads: heads.collect(),
             entries,
             slice: Vec::new(),
+            spare: Vec::new(),
             taken: 0,
             width: 1,
+            prefetch_bytes: 0,
         };
         merge.take_slice();
         merge
@@ -64,6 +75,10 @@ impl<'a> Merge<'a> {
         session: SessionId,
     ) -> Option<(Record<'a>, GroupTime, ClockOffset)> {
         self.next_session().filter(|next| *next == session)?;
+        if let Some(&later) = self.slice.get(self.taken + RECORDS_AHEAD) {
+            let (entry, _) = self.entries[(later >> 32) as u32 as usize];
+            prefetch_report(&entry[later as u32 as usize..]);
+        }
         let key = self.slice[self.taken];
         let (entry, Records { time, offset, .. }) = self.entries[(key >> 32) as u32 as usize];
         self.taken += 1;
@@ -86,16 +101,17 @@ impl<'a> Merge<'a> {
             return;
         };
         let last = SessionId(first.saturating_add(self.width));
-        let mut kept = 0;
+        let (mut kept, mut taken_bytes, mut taken_from) = (0, 0, 0);
         for nth in 0..self.heads.len() {
             if let Some(&(session, place)) = self.heads.get(nth + PREFETCH_AHEAD)
                 && session <= last
             {
                 let rest = self.entries[place as usize].1.rest;
-                prefetch(rest.get(..PREFETCH_BYTES).unwrap_or(rest));
+                prefetch(rest.get(..self.prefetch_bytes).unwrap_or(rest));
             }
             let (head, place) = self.heads[nth];
             let (mut head, (entry, records)) = (Some(head), &mut self.entries[place as usize]);
+            let unread_bytes = records.rest.len();
             while let Some(SessionId(session)) = head.filter(|it| *it <= last) {
                 let offset = entry.len() - records.rest.len();
                 (self.slice)
@@ -103,17 +119,39 @@ impl<'a> Merge<'a> {
                 records.next_committed();
                 head = records.next_session();
             }
+            taken_bytes += unread_bytes - records.rest.len();
+            taken_from += usize::from(records.rest.len() < unread_bytes);
             if let Some(session) = head {
                 self.heads[kept] = (session, place);
                 kept += 1;
             }
         }
         self.heads.truncate(kept);
-        self.slice.sort_unstable();
+        self.sort_slice(first);
+        self.prefetch_bytes =
+            MAX_PREFETCH_BYTES.min(taken_bytes / taken_from + PREFETCH_EXTRA_BYTES);
 
         let wanted = RECORDS_IN_A_SLICE.max(RECORDS_FOR_EACH_ENTRY * kept);
         let width = u128::from(self.width) * wanted as u128 / self.slice.len() as u128;
         self.width = width.clamp(1, self.width.saturating_mul(MAX_WIDENING).into()) as u64;
+    }
+
+    /// Ids are hashes, so equal spans of them have few sessions each, and each session's records are in order already.
+    /// Dealing the records into those spans therefore leaves little to compare.
+    fn sort_slice(&mut self, first: u64) {
+        let shift = (u64::BITS - self.width.leading_zeros()).saturating_sub(SPANS.ilog2());
+        let span_of = |key: &u128| (((key >> 64) as u64 - first) >> shift) as usize;
+        let mut places = [0_u32; SPANS + 1];
+        (self.slice.iter()).for_each(|key| places[span_of(key) + 1] += 1);
+        (1..=SPANS).for_each(|span| places[span] += places[span - 1]);
+        self.spare.resize(self.slice.len(), 0);
+        for key in &self.slice {
+            let place = &mut places[span_of(key)];
+            self.spare[*place as usize] = *key;
+            *place += 1;
+        }
+        std::mem::swap(&mut self.slice, &mut self.spare);
+        (self.slice.chunk_by_mut(|a, b| span_of(a) == span_of(b))).for_each(<[_]>::sort_unstable);
     }
 }
 

@@ -44,7 +44,10 @@ impl<'a> Run<'a> {
     #[inline(always)]
     pub(in crate::shard) fn take(count: u64, bytes: &mut &'a [u8]) -> Option<Self> {
         let mut after = Self(bytes);
-        (0..count).try_for_each(|_| after.next().map(drop))?;
+        // The compiler leaves `try_for_each` as a call, for every record.
+        for _ in 0..count {
+            after.next()?;
+        }
         bytes.split_off(..bytes.len() - after.0.len()).map(Self)
     }
 
@@ -57,7 +60,7 @@ impl<'a> Run<'a> {
     }
 
     #[inline(always)]
-    fn next_made(&mut self) -> Option<(Making, &'a [u8])> {
+    pub(super) fn next_made(&mut self) -> Option<(Making, &'a [u8])> {
         let (mut rest, mut making) = (self.0, Making::default());
         let mut length = take_varint(&mut rest)?;
         if length >= HAS_MAKING {

@@ -26,14 +26,30 @@ pub(super) fn blocks<'a>(mut rows: impl Iterator<Item = &'a Row>) -> Vec<Bytes> 
         if block.is_empty() {
             return blocks;
         }
-        columns.clear();
-        (0..ROW_BYTES).for_each(|column| columns.extend(block.iter().map(|row| row[column])));
+        transpose(&block, &mut columns);
         let compressed = compressor.compress(&columns);
         blocks.push(
             compressed
                 .expect("its buffer has room for the worst case")
                 .into(),
         );
+    }
+}
+
+/// Eight rows at a time, so that each is read once, and each write is a whole word.
+fn transpose(rows: &[Row], columns: &mut Vec<u8>) {
+    columns.resize(size_of_val(rows), 0);
+    let (eights, rest) = rows.as_chunks::<8>();
+    for (eight, first) in eights.iter().zip((0..).step_by(8)) {
+        for (nth, column) in (0..ROW_BYTES).zip(columns.chunks_exact_mut(rows.len())) {
+            let word = (eight.iter()).rfold(0, |word, row| word << 8 | u64::from(row[nth]));
+            column[first..first + 8].copy_from_slice(&word.to_le_bytes());
+        }
+    }
+    for (row, place) in rest.iter().zip(8 * eights.len()..) {
+        for (byte, column) in row.iter().zip(columns.chunks_exact_mut(rows.len())) {
+            column[place] = *byte;
+        }
     }
 }
 

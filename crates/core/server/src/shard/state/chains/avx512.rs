@@ -5,10 +5,12 @@
 use std::arch::x86_64::*;
 
 use super::{Chain, Hash};
+use crate::prefetch::prefetch_report;
 
 const LANES: usize = 16;
 /// With fewer, the processor's own instructions for one message are as quick.
 const MIN_BUSY_LANES: usize = 8;
+const REPORTS_AHEAD: usize = 4 * LANES;
 const BLOCK_BYTES: usize = 64;
 const HASH_BYTES: usize = size_of::<Hash>();
 /// The padding's first byte, and the length that ends it.
@@ -31,7 +33,10 @@ const ROUND_CONSTANTS: [u32; 64] = [
 /// Hashes most of the reports, and leaves each chain at the first of its own that remains. No chain may be empty.
 #[allow(unsafe_code)]
 pub fn advance_if_able(chains: &mut [Chain], reports: &[&[u8]]) {
-    if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw") {
+    if is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("bmi2")
+    {
         // SAFETY: the processor has the features that the function is compiled for.
         unsafe { advance(chains, reports) }
     }
@@ -41,60 +46,61 @@ pub fn advance_if_able(chains: &mut [Chain], reports: &[&[u8]]) {
 #[derive(Clone, Copy, Default)]
 struct Lane<'a> {
     chain: Option<usize>,
-    report: &'a [u8],
-    /// How much of the padded message has been hashed.
-    done_bytes: usize,
+    /// What has yet to be hashed of its report.
+    rest: &'a [u8],
+    /// The hash before that report.
+    hash: Hash,
 }
 
-#[target_feature(enable = "avx512f,avx512bw")]
+#[target_feature(enable = "avx512f,avx512bw,bmi2")]
 fn advance(chains: &mut [Chain], reports: &[&[u8]]) {
     let mut lanes = [Lane::default(); LANES];
     let mut state = [splat(0); 8];
-    // Each lane's hash before its report, by word.
-    let mut before = [[0_u32; LANES]; HASH_BYTES / 4];
+    // Each message's length, and how far its end lies past the start of the next block. That may be negative.
+    let (mut bytes, mut left) = (splat(0), splat(0));
     let (mut unbegun, mut unfinished) = (0..chains.len(), chains.len());
+    let mut unfetched = reports.iter();
+    (unfetched.by_ref().take(REPORTS_AHEAD)).for_each(|it| prefetch_report(it));
     // A bit for each lane that is between two reports.
     let mut between = u16::MAX;
     while unfinished >= MIN_BUSY_LANES {
         for nth in ones_in(between) {
-            let chain = lanes[nth]
-                .chain
-                .filter(|&it| !chains[it].reports.is_empty());
-            lanes[nth] = Lane::default();
-            if let Some(chain) = chain.or_else(|| unbegun.next()) {
-                lanes[nth].chain = Some(chain);
-                lanes[nth].report = reports[chains[chain].reports.start];
-                for (word, bytes) in before.iter_mut().zip(chains[chain].hash.as_chunks().0) {
-                    word[nth] = u32::from_be_bytes(*bytes);
-                }
-            }
+            // Reports are taken nearly in order, and encoding has pushed them out of the nearest cache.
+            unfetched.next().inspect(|it| prefetch_report(it));
+            let chain = (lanes[nth].chain)
+                .filter(|&it| !chains[it].reports.is_empty())
+                .or_else(|| unbegun.next());
+            lanes[nth] = chain.map_or_else(Lane::default, |it| Lane {
+                chain,
+                rest: reports[chains[it].reports.start],
+                hash: chains[it].hash,
+            });
+            let own = HASH_BYTES + lanes[nth].rest.len();
+            bytes = _mm512_mask_set1_epi32(bytes, 1 << nth, own as i32);
         }
+        left = _mm512_mask_mov_epi32(left, between, bytes);
 
-        let (mut blocks, mut bits, mut ending) = ([splat(0); LANES], [0; LANES], 0);
+        let mut blocks = [splat(0); LANES];
         for (nth, lane) in lanes.iter_mut().enumerate() {
-            let bytes = HASH_BYTES + lane.report.len();
-            (blocks[nth], bits[nth]) = (next_block(lane), 8 * bytes as u32);
-            lane.done_bytes += BLOCK_BYTES;
-            ending |= u16::from(lane.done_bytes >= bytes + MIN_PADDING_BYTES) << nth;
+            blocks[nth] = take_block(lane, between >> nth & 1);
         }
         let mut words = transpose(blocks);
-        for (word, before) in words.iter_mut().zip(before) {
-            *word = _mm512_mask_mov_epi32(*word, between, to_vector(before));
-        }
-        // A report is part of an entry, so its length in bits needs only the last word.
-        words[15] = _mm512_mask_mov_epi32(words[15], ending, to_vector(bits));
+        let ending = pad(&mut words, bytes, left);
         for (word, initial) in state.iter_mut().zip(INITIAL_STATE) {
             *word = _mm512_mask_mov_epi32(*word, between, splat(initial));
         }
         compress(&mut state, words);
+        left = _mm512_sub_epi32(left, splat(BLOCK_BYTES as u32));
 
-        let after = [state[0], state[1], state[2], state[3]].map(to_lanes);
+        let mut after = [[0; LANES]; HASH_BYTES / 4];
+        for (lanes, word) in after.iter_mut().zip(state) {
+            *lanes = to_lanes(swap_bytes(word));
+        }
         for nth in ones_in(ending) {
             if let Some(chain) = lanes[nth].chain {
                 let Chain { hash, reports, .. } = &mut chains[chain];
-                for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(&after) {
-                    *bytes = word[nth].to_be_bytes();
-                }
+                let words = after.iter().map(|word| u128::from(word[nth]));
+                *hash = words.rfold(0, |all, word| all << 32 | word).to_le_bytes();
                 reports.start += 1;
                 unfinished -= usize::from(reports.start == reports.end);
             }
@@ -111,31 +117,46 @@ fn ones_in(mut bits: u16) -> impl Iterator<Item = usize> {
     })
 }
 
-/// As big-endian words, with zeros where the hash before and the length belong.
-#[target_feature(enable = "avx512f,avx512bw")]
+/// The next block of the lane's message, as big-endian words, with zeros for padding. `is_first` is 0 or 1, since a
+/// branch on it could not be predicted.
+#[target_feature(enable = "avx512f,avx512bw,bmi2")]
 #[allow(unsafe_code)]
 #[inline]
-fn next_block(
-    &Lane {
-        report, done_bytes, ..
-    }: &Lane<'_>,
-) -> __m512i {
-    // A bit for each byte of the block that lies before this place in the message.
-    let before = |place: usize| {
-        !u64::MAX.unbounded_shl(place.saturating_sub(done_bytes).min(BLOCK_BYTES) as u32)
-    };
-    let end = HASH_BYTES + report.len();
-    let start = report
-        .as_ptr()
-        .wrapping_add(done_bytes)
-        .wrapping_sub(HASH_BYTES);
-    // SAFETY: only the bytes that the mask names are read, and those lie within `report`.
-    let block = unsafe { _mm512_maskz_loadu_epi8(before(end) & !before(HASH_BYTES), start.cast()) };
-    let block = _mm512_mask_set1_epi8(block, before(end + 1) & !before(end), 0x80_u8.cast_signed());
-    _mm512_shuffle_epi8(
-        block,
-        _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203),
-    )
+fn take_block(lane: &mut Lane<'_>, is_first: u16) -> __m512i {
+    let of_hash = HASH_BYTES * usize::from(is_first);
+    let taken;
+    (taken, lane.rest) = (lane.rest).split_at(lane.rest.len().min(BLOCK_BYTES - of_hash));
+    let lowest = |count: usize| _bzhi_u64(u64::MAX, count as u32);
+    let start = taken.as_ptr().wrapping_sub(of_hash);
+    // SAFETY: only the bytes that the masks name are read, and those lie within `lane.hash` and `taken`.
+    swap_bytes(unsafe {
+        let hash = _mm512_maskz_loadu_epi8(lowest(of_hash), lane.hash.as_ptr().cast());
+        _mm512_mask_loadu_epi8(hash, lowest(taken.len()) << of_hash, start.cast())
+    })
+}
+
+/// Pads every lane at once. Returns a bit for each whose last block this is.
+#[target_feature(enable = "avx512f")]
+#[inline]
+fn pad(words: &mut [__m512i; 16], bytes: __m512i, left: __m512i) -> u16 {
+    let place = _mm512_srai_epi32::<2>(left);
+    // A rotation is modulo 32.
+    let first_bit = _mm512_rorv_epi32(splat(1 << 31), _mm512_slli_epi32::<3>(left));
+    for (word, nth) in words.iter_mut().zip(0..) {
+        let is_here = _mm512_cmpeq_epi32_mask(place, splat(nth));
+        *word = _mm512_mask_or_epi32(*word, is_here, *word, first_bit);
+    }
+    let ending = _mm512_cmple_epi32_mask(left, splat((BLOCK_BYTES - MIN_PADDING_BYTES) as u32));
+    // A report is part of an entry, so its length in bits needs only the last word.
+    words[15] = _mm512_mask_slli_epi32::<3>(words[15], ending, bytes);
+    ending
+}
+
+#[target_feature(enable = "avx512f,avx512bw")]
+#[inline]
+fn swap_bytes(words: __m512i) -> __m512i {
+    let order = _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203);
+    _mm512_shuffle_epi8(words, order)
 }
 
 /// Four perfect shuffles of the 256 words swap their rows and columns.
