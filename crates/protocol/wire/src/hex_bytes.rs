@@ -1,6 +1,6 @@
 //! Serde for byte arrays: hex in files that people read, raw bytes between programs.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{Deserialize, Deserializer, Serializer, de::Error};
 use zeroize::Zeroizing;
 
 pub fn serialize<S: Serializer, const N: usize>(
@@ -10,7 +10,7 @@ pub fn serialize<S: Serializer, const N: usize>(
     if serializer.is_human_readable() {
         serializer.serialize_str(&Zeroizing::new(hex::encode(bytes)))
     } else {
-        bytes.as_slice().serialize(serializer)
+        serializer.serialize_bytes(bytes)
     }
 }
 
