@@ -1,6 +1,5 @@
 """Vehicles of examples/python, in a thread. Each packet goes to any server, as if routes never settled."""
 
-import json
 import random
 import selectors
 import socket
@@ -15,16 +14,9 @@ from handshake import Credentials
 from inbox import Inbox
 from vehicle import Vehicle
 
+from enrolment import enroll
+
 REPORT_EVERY_S = 0.5
-
-
-def enroll(group, prefix, count):
-    """What `enroll` writes for each. They are spread over three sites."""
-    names, out = f"{group.root}/{prefix}.csv", f"{group.root}/{prefix}.jsonl"
-    Path(names).write_text("name,home\n" + "".join(f"{prefix}-{n},s{n % 3 + 1}\n" for n in range(count)))
-    group.must("enroll", "--csv", names, "--out", out, timeout=900)
-    with open(out) as lines:
-        yield from map(json.loads, lines)
 
 
 class Van:

@@ -10,8 +10,8 @@ import sys
 import time
 from pathlib import Path
 
+from enrolment import enroll
 from group import BINARY, Group, verdict
-from python_fleet import enroll
 
 count, reports_per_s = map(int, sys.argv[1:])
 group = Group([2, 2, 2])
