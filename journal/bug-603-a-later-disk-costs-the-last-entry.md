@@ -17,4 +17,6 @@ Two rules now show it:
 
 If the leader changed before the next segment ended, and too few disks are given, no source says whether that last batch was committed. It is then left out, and the command says so.
 
+The first rule at first replaced the plain one, that a disk's own commit index covers every earlier entry in its log. That lost the earlier terms' reports of disks that had been cut since, as `released/unfinished_restore_in_place.py` showed. Both are now used.
+
 The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it. Its case `two` needs the first rule.

@@ -192,6 +192,7 @@ fn end_of_agreement(
         };
         time < limit
             && (commits.iter().any(follows_it)
+                || (replicas.iter()).any(|it| at.index <= it.committed.index && it.logs(at, time))
                 || ends_an_era(time)
                 || is_on_most_voters(at, time, replicas)
                 || chosen.is_some_and(|it| it.logs(at, time)))
