@@ -9,15 +9,18 @@ use std::{collections::BTreeSet, fs, process::Command};
 use api::{Health, Identity, PublicDirectory};
 use authority::{Authority, ServerPlan};
 use directory::{Credential, ServerId};
+use rustix::process::Signal;
 use wire::ShardId;
 
-use crate::rig::{INITIAL_VOTERS, ManualGroup, Process, wait_for, wait_until};
+use crate::rig::{INITIAL_VOTERS, ManualGroup, Process, signal, wait_for, wait_until};
 
 const LIVE: &str = "wrenfield-group";
 const PROVISIONER: &str = "wrenfield-group/credentials/ops.provisioner";
 const ROLL: &str = "root roll wrenfield-group/successor/root-1.key --next root-2.key";
 /// No row or command ends it.
 const WITNESS: u16 = 5;
+/// The addresses of a restored group.
+const SPARE: [u16; 5] = [51, 52, 53, 54, 55];
 
 /// What an error may tell the operator to do, and how that is done.
 const WAYS_ON: [(&str, &str); 4] = [
@@ -86,6 +89,7 @@ impl Row {
         change(&mut row);
         row.group.shell.run("revoke stolen");
         row.copy_folder(LIVE, "current");
+        row.restore_from_each_folder();
 
         for command in [
             Self::rekey,
@@ -113,6 +117,97 @@ impl Row {
         self.group.send("last", WITNESS, 100).succeeds();
         let query = format!("query van --format text --api {}", self.api_address());
         assert_eq!(self.group.shell.run(&query), "first\nlast\n");
+    }
+
+    /// From snapshots, onto other addresses, so the group goes on for the other commands.
+    fn restore_from_each_folder(&mut self) {
+        let (kept, mut ids) = (self.kept(), self.group.running());
+        ids.retain(|id| !kept.removed.contains(&ServerId(*id)));
+        let signal_all = |it| ids.iter().for_each(|id| signal(self.group.pid(*id), it));
+        signal_all(Signal::STOP);
+        self.copy(&format!("{LIVE}/servers"), "snapshots");
+        signal_all(Signal::CONT);
+        let disks = String::from_iter(ids.iter().map(|id| format!(" snapshots/{id}/data")));
+        for folder in ["current", "stale"] {
+            self.copy_folder(folder, "here");
+            fs::create_dir(self.group.shell.path(format!("lake-{folder}"))).unwrap();
+            let line = format!(
+                "--dir from-{folder} restore --old-dir here --to lake-{folder} --revoked /dev/null --plan {} --yes --disk{disks}",
+                self.write_a_spare_plan()
+            );
+            let mut command = self.group.shell.start(&line, "");
+            if !command.wait().success() {
+                let error = command.fails();
+                assert!(error.contains("root roll"), "it gave no way on: {error}");
+                self.group
+                    .shell
+                    .start(&format!("--dir here {ROLL}"), "")
+                    .wait();
+                self.group.shell.run(&line);
+                self.stopped.push(format!("{folder}: restore"));
+            }
+            self.assert_is_restored(&format!("from-{folder}"), &kept);
+        }
+    }
+
+    fn write_a_spare_plan(&self) -> &'static str {
+        let site_with_a_server = |id| {
+            let [vehicles, peers, api] = self.group.addresses(id);
+            format!(
+                "[[site]]\nname = 's{id}'\nlocation = [{id}.0, 0.0]\n[[server]]\nsite = 's{id}'\n\
+                 listen = {{ vehicles = '{vehicles}', peers = '{peers}', api = '{api}' }}\n"
+            )
+        };
+        let plan = SPARE.map(site_with_a_server).concat();
+        fs::write(self.group.shell.path("spare.toml"), plan).unwrap();
+        "spare.toml"
+    }
+
+    fn assert_is_restored(&self, dir: &str, kept: &Kept) {
+        let shell = &self.group.shell;
+        let authority = Authority::open(shell.path(dir)).unwrap();
+        let (new, old) = (authority.directory(), self.directory());
+        assert!(
+            old.layout
+                .members
+                .keys()
+                .all(|it| new.layout.removed.contains(it))
+        );
+        assert!(new.signed.key_id().rank() > old.signed.key_id().rank());
+        assert_eq!(Vec::from_iter(new.layout.open_shards()), kept.open_shards);
+        assert_eq!(new.blocked_names.count(), kept.blocked_names);
+        let file = authority::Paths::new(shell.path(dir)).credential_list();
+        let listed: Vec<directory::Signed<Credential>> =
+            serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+        for credential in &kept.credentials {
+            let is_new = matches!(credential.holder, Identity::Server(_))
+                || credential.holder == Identity::Admin("operator".into());
+            let is_kept = listed.iter().any(|it| it.value == *credential);
+            assert_ne!(is_kept, is_new, "{credential:?}");
+        }
+
+        let start = |(id, _)| {
+            shell.start(
+                &format!("server --config {dir}/servers/{id}/server.toml"),
+                "",
+            )
+        };
+        let _servers = Vec::from_iter(new.layout.servers().map(start));
+        shell.run(&format!("--dir {dir} bootstrap"));
+        self.copy(&format!("{LIVE}/vehicles"), &format!("{dir}/vehicles"));
+        let to = &self.group.addresses(SPARE[0])[0];
+        let send = |name| {
+            shell.start(
+                &format!("--dir {dir} send {name} --to {to} --patience 100"),
+                "again\n",
+            )
+        };
+        send("van").succeeds();
+        assert!(send("stolen").fails().contains("revoked"));
+        assert_eq!(
+            shell.run(&format!("--dir {dir} query van --format text")),
+            "first\nagain\n"
+        );
     }
 
     fn rekey(&mut self, folder: &str) {
@@ -428,7 +523,7 @@ fn after_the_root_has_been_replaced_and_retired() {
         }
         row.start("root retire").succeeds();
     };
-    Row::check(change, &NEED_THE_ROOT);
+    Row::check(change, &[&["stale: restore"], &NEED_THE_ROOT[..]].concat());
 }
 
 #[test]

@@ -105,6 +105,10 @@ impl ManualGroup {
         });
     }
 
+    pub fn running(&self) -> Vec<u16> {
+        self.servers.keys().copied().collect()
+    }
+
     pub fn pid(&self, id: u16) -> u32 {
         self.servers[&id].pid()
     }
