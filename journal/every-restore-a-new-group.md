@@ -71,12 +71,28 @@ Nobody but its author has attacked the code or followed the guide, and it has me
 
 ## What stays
 
-The commands' guessing is gone. The servers' half stays: `directory/provenance.rs`, `server/histories.rs`, claims on a store, and cuts for a restoration. Groups that 0.1.0 restored in place need most of it, and until an upgrade is finalised that release's command can still restore one.
-The storms still exercise it. They do not yet restore from disks.
+The guessing is gone from the servers too. They had judged by eras and uptimes whether a disk might join a restoration, and had a *shut* mode in which Raft took disks of any age. Two rules replace that:
+only an empty server passes from one history to another, and no server runs in a restore that is unfinished or a rehearsal. So 0.1.0's command can no longer restore today's servers in place.
+
+| Stays | Because |
+|---|---|
+| The check of each frame's history, and the order of two signed restorations | A lost history's disk may still be started beside a group that 0.1.0 restored |
+| Cuts, strays, keepers of lost sites, pedigrees and claims on a store | Such a group's store still has the lost history's objects, which erasures must reach. Unsafe recoveries use the first two too |
+| Each disk's list of eras | 0.1.0 may take the disk back until the upgrade is finalised, and its commands expect the list in an answer |
+
+The cases about such groups now hand the servers back to 0.1.0 for each restore. The storm of restores gives the real reader and planner two copies of each disk, hot or cold, with or without a store that has lost objects.
+Its unsafe recoveries, like every simulated one, use the command's planner (`Abandonment`). Stale authority folders are real files, so `folder_matrix.rs` restores from each kind on real processes.
+
+### What `--in-place` means now
+
+It is the same restore, from stopped disks, after which the new group's files take the old ones' places in the group's folder. Programs that use `admin/`, `reader/` or `vehicles/` go on working.
+
+It cannot also do what it did in 0.1.0, and turn *running* servers into the restored group. They would have to be handed the new group's secrets on the strength of their old keys, so a stolen or lost one could join it.
+Their disks would also have to boot and talk first, which is bug 343. So it says to stop them. `restore_in_place.py` follows each refusal through to a refused read of the lost span.
 
 A forgotten snapshot can still be started beside the new group. It cannot join or stop that, but it can serve vehicles that have yet to meet the new group, so the guide has its routes withdrawn.
 
-The product's source did not shrink: about 1,900 lines went, and as many came, most of them to read disks. The guide went from 4,440 words to under 1,500.
+The product's source hardly shrank. The commands lost about 1,900 lines and gained as many, most of them to read disks. The servers then lost about 400. The guide went from 4,440 words to under 1,500.
 
 ## Harms that only words still guard
 

@@ -869,7 +869,6 @@ paths:
               properties:
                 below: { type: integer, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                repeats: { type: object, description: "Only for `wrenfield restore`, which repeats an erasure from a backup." }
       responses: *command
 
   /v1/sessions/{session}/purge:

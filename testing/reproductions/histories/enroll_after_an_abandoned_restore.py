@@ -29,10 +29,12 @@ group.stop()
 for server in everyone:
     os.rename(group.data(server), f"{group.data(server)}.latest")
 group.return_to_cold_copy()
+group.install(group.restorer)
 restore = sp.Popen(group.command("restore", "--in-place", "--yes"))
 wait_for("the roll call", lambda: glob.glob(f"{group.lake}/group-*/roll-call"))
 restore.kill(), restore.wait()
 group.lose_every_disk()
+group.installed = {}
 is_refused = group.run_from(group.dir, "enroll", "truck").returncode != 0
 for server in everyone:
     os.rename(f"{group.data(server)}.latest", group.data(server))

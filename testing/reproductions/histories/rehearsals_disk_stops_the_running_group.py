@@ -45,13 +45,16 @@ def stopped():
 
 swap_disks(ALL, "real", "copy")
 wait_for("the spare machines", lambda: group.status().get("condition"))
+group.install(group.restorer)
 said = group.run_from(spare, "restore", "--in-place", "--rehearse", "--yes", "--revoked", "/dev/null")
 assert said.returncode == 0
 rehearsal = until(lambda: history_at(5), 60, "the rehearsal's history")
+group.installed = {}
 swap_disks(ALL, "spare", "real")
 group.await_health()
 assert group.report("van", ["real"], patience=60)
 
+group.installed[5] = group.restorer  # Today's servers refuse a rehearsal's disk.
 swap_disks([5], "real", "spare")
 wait_for("the spare machine", lambda: history_at(5) == rehearsal)
 if until(stopped, 10):
@@ -60,7 +63,7 @@ if "empty" in sys.argv:
     for server in (1, 2, 3):  # This only settles who is heard first.
         group.servers[server].send_signal(signal.SIGSTOP)
     group.restart_empty(4)
-    print("server 4 has heard from 5:", until(lambda: history_at(4) == rehearsal, 60))
+    assert not until(lambda: history_at(4) == rehearsal, 10)
     for server in (1, 2, 3):
         group.servers[server].send_signal(signal.SIGCONT)
     if not until(lambda: history_at(4) == group.id, 60):

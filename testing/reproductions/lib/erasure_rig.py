@@ -130,18 +130,22 @@ def take_cold_copy(group, name="copy"):
 
 
 def return_to_cold_copy(group, name="copy", *args):
-    """Steps 1 to 3 of "Go back to a cold copy" in docs/disaster-recovery.md."""
+    """Release 0.1.0 starts on that copy and restores it in place, and is then upgraded."""
 
     def put_back(_):
         servers = sorted(map(int, os.listdir(f"{group.root}/{name}")))
         for server in servers:
+            shutil.rmtree(f"{group.root}/run{server}", ignore_errors=True)  # Stopped ones reboot too.
             shutil.rmtree(group.data(server))
             shutil.copytree(f"{group.root}/{name}/{server}", group.data(server))
         return servers
 
+    group.installed = dict.fromkeys(range(1, group.count + 1), group.restorer)
     reboot_all(group, put_back)
     time.sleep(3)
-    return group.run("restore", "--in-place", "--yes", *args)
+    done = group.run("restore", "--in-place", "--yes", *args)
+    group.install(group.binary)
+    return done
 
 
 def restored(group, name="copy"):

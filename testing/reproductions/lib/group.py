@@ -124,7 +124,22 @@ class Group:
     def server_command(self, server):
         return [self.installed.get(server, self.binary), "server", "--config", self.config(server)]
 
+    def install(self, binary):
+        """Restarts the running servers on that release, and gives them a while to find each other."""
+        running, self.installed = list(self.servers), dict.fromkeys(range(1, 100), binary)
+        running = [it for it in running if self.servers[it].poll() is None]
+        self.kill(*running)
+        self.start(*running)
+        deadline = time.monotonic() + (3 if binary == self.restorer else 30)
+        while self.status().get("condition") in (None, "stalled") and time.monotonic() < deadline:
+            time.sleep(0.3)
+
     def run(self, *args, input=None, timeout=120):
+        if self.restorer and "--in-place" in args and self.installed.get(1) != self.restorer:
+            self.install(self.restorer)
+            done = self.run(*args, input=input, timeout=timeout)
+            self.install(self.binary)
+            return done
         try:
             options = {"capture_output": True, "text": True, "input": input, "timeout": timeout}
             done = sp.run(self.command(*args), **options)

@@ -23,5 +23,5 @@ def previous(part="wrenfield"):
 
 def restores_in_place():
     """For cases about a group that 0.1.0 has restored in place, which today's servers must go on serving. That release then
-    founds every group, and runs `restore --in-place`. Today's runs the servers and every other command."""
+    founds every group, and takes the servers back for each `restore --in-place`. Today's does all the rest."""
     Group.restorer = previous()

@@ -45,9 +45,11 @@ for kept in "lake", "group/vehicles":
 os.chdir(group.root)
 group.found()
 everyone_reports(group, "restored")
-group.take_cold_copy()
-group.return_to_cold_copy()
-group.must("restore", "--in-place", "--yes", timeout=300)
+# Only 0.1.0 restored running servers. A later release's restores all store what the one above did.
+if "--disk" not in group.must("restore", "--help"):
+    group.take_cold_copy()
+    group.return_to_cold_copy()
+    group.must("restore", "--in-place", "--yes", timeout=300)
 group.await_health()
 group.with_archive()
 everyone_reports(group, "in-place")

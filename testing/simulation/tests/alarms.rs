@@ -201,7 +201,7 @@ fn a_restore_explains_the_alarms_of_its_own_loss_and_not_those_of_a_later_one() 
     report(&mut world, [0], 1);
     assert_eq!(counted(&mut world), (1, 1));
 
-    world.restore_in_place(77);
+    world.restore_from_disks(&world.snapshots());
     world.run_until_whole(TIMEOUT);
     assert_eq!(counted(&mut world), (1, 0));
     report(&mut world, [0], 1);

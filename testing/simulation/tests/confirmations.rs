@@ -79,7 +79,8 @@ fn after_going_back(seed: u64, change: impl FnOnce(&mut World)) -> Summary {
     world.run_for(Duration::from_secs(20));
     let status = world.status().logs.into_iter().find(|it| it.0 == root);
     assert!(status.unwrap().1.unwrap().rolled_back.is_some());
-    world.restore_in_place(77);
+    world.restore_from_disks(&world.snapshots());
+    world.run_until_whole(TIMEOUT);
     summary(&mut world)
 }
 

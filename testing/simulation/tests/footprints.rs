@@ -58,52 +58,60 @@ fn assert_is_held_up(world: &mut World) {
     );
 }
 
-fn assert_is_held_up_until_restored(world: &mut World) {
-    assert_is_held_up(world);
-    world.restore_in_place(99);
+/// A vehicle that has been kept waiting cannot go through a restore here, so the group is made twice.
+fn assert_is_held_up_until_restored(on_snapshots: impl Fn() -> World) {
+    assert_is_held_up(&mut on_snapshots());
+    let world = &mut on_snapshots();
+    world.run_for(seconds(30));
+    let copied = world.acked(0);
+    world.restore_from_disks(&world.snapshots());
+    let counted = world.acked(0);
     report(world);
     world.reboot_all();
     report(world);
-    assert_eq!(world.readable(0), Vec::from_iter(0..world.acked(0)));
+    let new = counted..world.acked(0);
+    assert_eq!(world.readable(0), Vec::from_iter((0..copied).chain(new)));
 }
 
 #[test]
 fn snapshots_are_noticed_though_the_group_ran_on_only_until_its_first_acks() {
     for seed in 0..4 {
-        let mut world = archiving(seed);
-        let copy = world.take_cold_copy();
-        report(&mut world);
-        // A shard that has served nobody has lost nothing, and rightly goes on granting nonces. So each serves something.
-        for root in Vec::from_iter(world.directory().layout.roots()) {
-            if !(0..12).any(|it| world.shard_of(it) == root) {
-                let start = server::Cursor::new(root, Default::default());
-                world.feed_from(start).unwrap();
+        assert_is_held_up_until_restored(|| {
+            let mut world = archiving(seed);
+            let copy = world.take_cold_copy();
+            report(&mut world);
+            // A shard that has served nobody has lost nothing, and rightly goes on granting nonces. So each serves something.
+            for root in Vec::from_iter(world.directory().layout.roots()) {
+                if !(0..12).any(|it| world.shard_of(it) == root) {
+                    let start = server::Cursor::new(root, Default::default());
+                    world.feed_from(start).unwrap();
+                }
             }
-        }
 
-        world.return_to(&copy, false);
-
-        assert_is_held_up_until_restored(&mut world);
+            world.return_to(&copy, false);
+            world
+        });
     }
 }
 
 #[test]
 fn snapshots_are_noticed_after_a_fresh_rekey_in_a_pause() {
-    let mut world = archiving(4);
-    let copy = world.take_cold_copy();
-    // So no backup comes before the pause.
-    world.inflict(Fault::Store(StoreFault::Down, seconds(15)));
-    pause(&mut world);
-    report(&mut world);
-    world.inflict(Fault::FreshRekey);
-    world.run_for(seconds(15));
-    world.reboot_all();
-    report(&mut world);
-    world.run_for(seconds(15));
+    assert_is_held_up_until_restored(|| {
+        let mut world = archiving(4);
+        let copy = world.take_cold_copy();
+        // So no backup comes before the pause.
+        world.inflict(Fault::Store(StoreFault::Down, seconds(15)));
+        pause(&mut world);
+        report(&mut world);
+        world.inflict(Fault::FreshRekey);
+        world.run_for(seconds(15));
+        world.reboot_all();
+        report(&mut world);
+        world.run_for(seconds(15));
 
-    world.return_to(&copy, false);
-
-    assert_is_held_up_until_restored(&mut world);
+        world.return_to(&copy, false);
+        world
+    });
 }
 
 /// Each shard speaks for itself, so each is given a revocation.
@@ -129,27 +137,6 @@ fn snapshots_of_a_running_group_are_noticed_after_a_minute_or_at_once_after_a_re
         assert_is_held_up(&mut world);
         world.run_until_snapshots_are_noticed();
     }
-}
-
-/// No footprint of their own history is beyond them.
-#[test]
-fn the_latest_disks_of_a_history_that_a_restore_has_ended_serve_nobody() {
-    let mut world = archiving(7);
-    pause(&mut world);
-    world.run_for(seconds(20));
-    let copy = world.take_snapshots_while_running();
-    world.return_to(&copy, true);
-    world.restore_in_place(77);
-    report(&mut world);
-    world.run_for(seconds(20));
-    let copy = world.take_snapshots_while_running();
-    world.restore_in_place(78);
-    report(&mut world);
-    world.run_for(seconds(20));
-
-    world.return_to(&copy, false);
-
-    assert_is_held_up(&mut world);
 }
 
 #[test]
@@ -262,7 +249,7 @@ fn a_pause_stops_routine_backups_and_deletions_but_a_revocation_in_it_survives_a
     assert!(before.iter().all(|it| after.contains(it)));
     world.return_to(&copy, false);
     world.run_until_snapshots_are_noticed();
-    world.restore_in_place(77);
+    world.restore_from_disks(&world.snapshots());
 
     let acked = [0, 1].map(|it| world.acked(it));
     (0..2).for_each(|it| world.push_reports(it, 1));

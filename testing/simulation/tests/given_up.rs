@@ -61,6 +61,21 @@ fn vehicles_of(world: &World, shard: ShardId) -> Vec<usize> {
     Vec::from_iter((0..VEHICLES).filter(|it| world.shard_of(*it) == shard))
 }
 
+/// A group is whole between one move and the next too.
+fn run_until_moves_are_over(world: &mut World) {
+    let placements = |world: &World| {
+        let shards = world.directory().layout.shards.values();
+        Vec::from_iter(shards.map(|it| it.placement.clone()))
+    };
+    let is_at_rest = |_| {
+        world.run_until_whole(TIMEOUT);
+        let before = placements(world);
+        world.run_for(Duration::from_secs(20));
+        placements(world) == before
+    };
+    assert!((0..10).any(is_at_rest), "shards keep moving");
+}
+
 /// Ends all five, and returns them.
 fn lose(world: &mut World, shard: ShardId) -> Vec<ServerId> {
     // The world's own readers take any loss for a broken promise.
@@ -246,7 +261,7 @@ fn an_heir_may_restart_lose_its_disk_or_be_lost_itself() {
         world.inflict(Fault::Add(SiteId(1)));
         finish_commands(&mut world);
         // Or the shard may be on its way to the new server, and keep a holder that is not in its target.
-        world.run_until_whole(TIMEOUT);
+        run_until_moves_are_over(&mut world);
         world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
         let lost = lose(&mut world, shard);
         world.inflict(Fault::UnsafeRecovery(lost));

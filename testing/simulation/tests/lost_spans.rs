@@ -5,7 +5,7 @@ use std::time::Duration;
 use directory::{Archive, GroupVersion, Redundancy, ServerId, SiteId};
 use keys::{GroupTime, WallTime};
 use server::{Answer, Cursor, FeedPage, Query, Refusal, Request};
-use wrenfield_simulation::{Fault, Shape, SplitStep, World};
+use wrenfield_simulation::{Fault, Shape, SplitStep, StoreFault, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -69,7 +69,7 @@ fn is_refused(world: &mut World, since: WallTime) -> bool {
 }
 
 #[test]
-fn a_span_that_a_restore_in_place_lost_outlives_splits_and_later_restores() {
+fn a_span_that_a_restore_from_disks_lost_outlives_splits_and_later_restores() {
     let mut world = group(1);
     world.set_archive(Archive::new("lake".into(), 3));
     let mut kept = vec![report(&mut world)];
@@ -81,11 +81,14 @@ fn a_span_that_a_restore_in_place_lost_outlives_splits_and_later_restores() {
         assert!(!kept.iter().any(|&date| is_refused(world, date)));
     };
 
-    for history in [77, 78] {
+    for _ in 0..2 {
         let copy = world.take_cold_copy();
+        world.run_until_whole(TIMEOUT);
+        world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(12)));
         lost.push(report(&mut world));
         world.return_to(&copy, true);
-        world.restore_in_place(history);
+        world.run_for(Duration::from_secs(3));
+        world.restore_from_disks(&world.snapshots());
         check(&mut world, &mut kept, &lost);
         split(&mut world);
         check(&mut world, &mut kept, &lost);
@@ -119,8 +122,7 @@ fn snapshots_that_served_and_stopped_again_before_their_restore_refuse_what_they
     world.take_cold_copy();
     world.run_until_whole(TIMEOUT);
 
-    world.sign_restoration(77, false);
-    world.sign_restoration(77, true);
+    world.restore_from_disks(&world.snapshots());
 
     let later = report(&mut world);
     let refused = [kept, lost, later].map(|date| is_refused(&mut world, date));

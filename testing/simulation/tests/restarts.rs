@@ -58,25 +58,11 @@ fn after_a_power_cut_that_comes_before_that_mark_they_wait_for_it() {
 
 #[test]
 fn a_known_copy_is_not_the_third_disk_of_a_quorum_even_after_a_restart() {
-    start_on_a_copy_and_two_empty_disks(|_| {});
-}
-
-#[test]
-fn nor_is_one_that_was_taken_before_a_restore_which_has_since_ended() {
-    start_on_a_copy_and_two_empty_disks(|world| {
-        world.sign_restoration(77, false);
-        world.sign_restoration(77, true);
-        world.run_until_whole(MINUTE);
-    });
-}
-
-fn start_on_a_copy_and_two_empty_disks(after_the_copy: fn(&mut World)) {
     let mut world = World::new(1, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
     let [a, b, copied, d, e] = [1, 2, 3, 4, 5].map(ServerId);
     world.run_for(5 * SECOND);
     world.inflict(Fault::BackUp(copied));
-    after_the_copy(&mut world);
     [d, e]
         .into_iter()
         .for_each(|id| world.inflict(Fault::Pause(id)));

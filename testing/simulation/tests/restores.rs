@@ -431,16 +431,21 @@ fn a_group_on_copies_of_its_disks_serves_nobody_until_it_is_restored_and_then_ha
     for (seed, file_by_file, has_archive) in
         [(11, true, false), (12, true, true), (13, false, true)]
     {
-        let archive = has_archive.then(|| Archive::new("lake".into(), 3));
-        let mut world = group(seed, shape(), archive);
-        report_for(&mut world, seconds(10));
-        let copy = world.take_cold_copy();
-        report_for(&mut world, seconds(20));
-        revoke(&mut world);
-        let (_, cursors) = world.feed_from(first_cursor(&world, 0)).unwrap();
-        let lost_history = world.archived_at("lake");
+        let on_copies = || {
+            let archive = has_archive.then(|| Archive::new("lake".into(), 3));
+            let mut world = group(seed, shape(), archive);
+            report_for(&mut world, seconds(10));
+            world.take_cold_copy();
+            report_for(&mut world, seconds(20));
+            revoke(&mut world);
+            // So an archive has all that its backups count.
+            world.run_for(seconds(60));
+            let (_, cursors) = world.feed_from(first_cursor(&world, 0)).unwrap();
+            world.boot_on_the_last_copy(file_by_file);
+            (world, cursors)
+        };
 
-        world.return_to(&copy, file_by_file);
+        let (mut world, _) = on_copies();
         let sign = [Rollback::BehindBackup, Rollback::CopiedDisk][usize::from(file_by_file)];
         assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
         // A restart does not make it forget.
@@ -450,16 +455,14 @@ fn a_group_on_copies_of_its_disks_serves_nobody_until_it_is_restored_and_then_ha
             .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
         assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
 
-        world.sign_restoration(77, false);
-        assert_eq!(
-            assert_serves_nobody(&mut world),
-            [Some(Rollback::Shut)].into()
-        );
-        match has_archive {
-            true => world.reinstate_from_backups(),
-            false => revoke(&mut world),
+        // Vehicles that have been kept waiting cannot go through a restore here.
+        let (mut world, cursors) = on_copies();
+        let lost_history = world.archived_at("lake");
+        world.run_for(seconds(40));
+        world.restore_from_disks(&world.snapshots());
+        if !has_archive {
+            revoke(&mut world);
         }
-        world.sign_restoration(77, true);
 
         assert_eq!(assert_goes_on(&mut world, &[REVOKED]), 0);
         assert_eq!(world.feed_from(cursors[0]), Err(Refusal::OtherHistory));
@@ -539,38 +542,22 @@ fn snapshots_whose_store_is_down_serve_nobody_and_keep_the_later_backups() {
     for sign in [Rollback::Unchecked, Rollback::BehindBackup] {
         assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
     }
-    world.restore_in_place(77);
-
-    assert_goes_on(&mut world, &[REVOKED]);
+    let backup = world.backups().remove(&world.shard_of(REVOKED)).unwrap();
+    let mut records = server::key_records_at(&backup.checkpoint);
+    assert!(records.any(|it| it.session == world.session_of(REVOKED) && it.revoked));
 }
 
 #[test]
-fn the_root_key_opens_a_group_that_is_waiting_for_a_store_which_has_gone() {
-    let mut world = group(16, shape(), Some(Archive::new("lake".into(), 3600)));
-    report_for(&mut world, seconds(5));
-    world.inflict(Fault::Store(StoreFault::Down, seconds(3600)));
-    let copy = world.take_cold_copy();
-    world.return_to(&copy, false);
-    assert_serves_nobody(&mut world);
-
-    world.sign_restoration(77, false);
-    world.sign_restoration(77, true);
-
-    world.run_until_acked(TIMEOUT);
-}
-
-#[test]
-fn a_split_that_was_undone_is_not_taken_up_by_a_later_restore_from_the_archive() {
+fn a_split_since_the_copies_is_kept_by_their_restore_and_by_a_later_one_from_the_archive() {
     let mut world = archiving(17);
     report_for(&mut world, seconds(10));
     let (copy, parent) = (world.take_cold_copy(), world.shard_of(REVOKED));
     world.run_until_whole(TIMEOUT);
     world.split(parent);
     report_for(&mut world, seconds(30));
-    let children = world.children_of(parent).unwrap();
-    assert!(children.iter().all(|it| world.backups().contains_key(it)));
-    world.return_to(&copy, true);
-    world.restore_in_place(77);
+    world.run_for(seconds(60));
+    let children = Some(world.children_of(parent).unwrap());
+    world.restore_from_disks(&copy.disks);
     report_for(&mut world, seconds(10));
     revoke(&mut world);
     world.run_for(seconds(60));
@@ -579,73 +566,16 @@ fn a_split_that_was_undone_is_not_taken_up_by_a_later_restore_from_the_archive()
     let new = world.restore_from(world.backups());
     world.start_new_group(new);
 
-    assert_eq!((acked(&world), world.children_of(parent)), (before, None));
+    assert_eq!(
+        (acked(&world), world.children_of(parent)),
+        (before, children)
+    );
     assert_eq!(assert_goes_on(&mut world, &[REVOKED]), 0);
 }
 
 #[test]
 fn every_promise_holds_in_each_history_whatever_the_lost_ones_did() {
     assert!((3..5).map(storm_of_restores).sum::<u64>() > 0);
-}
-
-/// The lost history has split, so some of its objects are in folders that no shard has.
-#[test]
-fn a_lost_historys_reports_stay_in_the_store_until_they_are_erased_or_expire() {
-    let mut world = archiving(18);
-    report_for(&mut world, seconds(10));
-    let copy = world.take_cold_copy();
-    world.run_until_whole(TIMEOUT);
-    report_for(&mut world, seconds(10));
-    world.split(world.shard_of(0));
-    report_for(&mut world, seconds(10));
-    world.run_for(seconds(60));
-    let lost = acked(&world);
-    let in_store = |world: &World| Vec::from_iter((0..VEHICLES).map(|it| world.archived_of(it)));
-    assert_eq!(in_store(&world), lost);
-    world.return_to(&copy, true);
-    world.restore_in_place(77);
-    world.run_until_whole(TIMEOUT);
-
-    world.erase_now(0);
-    world.run_until_whole(seconds(120));
-
-    assert_eq!(in_store(&world), [&[0], &lost[1..]].concat());
-    world.retain(seconds(5));
-    world.run_until(seconds(120), |world| {
-        (!world.archived_at("lake").is_empty()).then(|| format!("{:?}", in_store(world)))
-    });
-}
-
-/// A later cold copy would list them all, and could make each again only from a version of it.
-#[test]
-fn a_lost_historys_objects_stay_though_they_are_empty_for_as_long_as_their_reports_would_have() {
-    let mut world = archiving(20);
-    world.run_for(seconds(300));
-    let copy = world.take_cold_copy();
-    world.run_until_whole(TIMEOUT);
-    report_for(&mut world, seconds(10));
-    world.run_for(seconds(30));
-    let lost = world.archived_at("lake");
-    world.return_to(&copy, true);
-    world.restore_in_place(77);
-    world.run_until_whole(TIMEOUT);
-
-    (0..VEHICLES).for_each(|it| world.erase_now(it));
-    world.run_until_whole(seconds(120));
-    world.retain(seconds(250));
-    world.run_for(seconds(20));
-
-    assert!((0..VEHICLES).all(|it| world.archived_of(it) == 0));
-    let left = world.archived_at("lake");
-    assert!(!lost.is_empty());
-    for (shard, object, _) in lost {
-        let is_left = left.iter().any(|it| (it.0, it.1.id) == (shard, object.id));
-        assert!(is_left, "shard {shard} has no version of {object}");
-    }
-    world.retain(seconds(5));
-    world.run_until(seconds(120), |world| {
-        (!world.archived_at("lake").is_empty()).then(|| "empty objects are left".into())
-    });
 }
 
 /// The only backup is from before a purge, so the new group makes the objects again, and does not know of the erasure.
@@ -673,70 +603,4 @@ fn a_report_that_only_a_lost_purge_had_erased_is_refused_as_lost_and_no_other_is
     let (_, seen) = (status.logs.iter().find(|it| it.0 == LogId::Shard(root))).unwrap();
     let mut lost = seen.iter().flat_map(|it| &it.history.lost);
     assert!(lost.any(|it| (it.first_session, it.last_session) == (session, session)));
-}
-
-/// Nothing shows which history its logs are of.
-#[test]
-fn a_server_that_missed_a_restore_stops_until_it_has_an_empty_disk() {
-    for (seed, keeps_running) in [(40, false), (41, true)] {
-        let (mut world, absent) = (group(seed, shape(), None), ServerId(3));
-        report_for(&mut world, seconds(5));
-        world.inflict(match keeps_running {
-            true => Fault::Pause(absent),
-            false => Fault::CutPower(absent),
-        });
-        world.keep_commands_from(Some(absent));
-        world.sign_restoration(77, false);
-        world.sign_restoration(77, true);
-        world.keep_commands_from(None);
-        if keeps_running {
-            world.inflict(Fault::Resume(absent));
-            world.run_for(seconds(10));
-            assert_eq!(world.time_of(absent), None);
-        }
-        for _ in 0..2 {
-            world.inflict(Fault::Restart(absent, OnDisk::Kept));
-            report_for(&mut world, seconds(10));
-            assert_eq!(world.time_of(absent), None);
-        }
-
-        world.inflict(Fault::Restart(absent, OnDisk::Empty));
-        assert_eq!(assert_goes_on(&mut world, &[]), 0);
-    }
-}
-
-/// It is a copy too, so only its eras tell it from the cold copy's.
-#[test]
-fn a_lost_historys_disk_stops_whether_the_group_is_shut_or_open_and_a_sound_one_joins() {
-    for (seed, file_by_file) in [(42, true), (43, false)] {
-        let (mut world, late) = (group(seed, shape(), None), ServerId(3));
-        report_for(&mut world, seconds(5));
-        let sound = world.copy_disk_of(late);
-        let copy = world.take_cold_copy();
-        world.run_until_whole(TIMEOUT);
-        report_for(&mut world, seconds(15));
-        let lost = world.copy_disk_of(late);
-        world.return_to(&copy, file_by_file);
-        world.run_for(seconds(3));
-
-        for is_open in [false, true] {
-            world.sign_restoration(77, is_open);
-            world.run_for(seconds(5));
-            for files in [&[][..], &["directory"], &["origin"], &["directory", "log"]] {
-                world.boot_on(late, &lost, files);
-                world.run_for(seconds(10));
-                assert_eq!(world.time_of(late), None, "without {files:?}");
-            }
-        }
-
-        for files in [&[][..], &["directory"]] {
-            world.boot_on(late, &sound, files);
-            assert_eq!(assert_goes_on(&mut world, &[]), 0);
-        }
-        let present = world.copy_disk_of(late);
-        for files in [&["directory"][..], &["directory", "log"]] {
-            world.boot_on(late, &present, files);
-            assert_eq!(assert_goes_on(&mut world, &[]), 0);
-        }
-    }
 }

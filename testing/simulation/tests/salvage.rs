@@ -137,6 +137,11 @@ fn flushes_that_were_archived_with_some_from_beyond_the_cut_are_salvaged_without
     wanted[ERASED] = 0;
     assert_eq!(in_store(&world), wanted);
     assert_nothing_is_lost(&mut world, erased);
+    world.retain(seconds(5));
+    world.set_archive(Archive::new("lake".into(), 3));
+    world.run_until(TIMEOUT, |world| {
+        (!world.archived_at("lake").is_empty()).then(|| "they have yet to expire".into())
+    });
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl Statements {
     }
 
     /// A rehearsal ends nothing, since the history that it was copied from goes on beside it.
-    pub fn rehearses_after(&self, other: &Self) -> bool {
+    fn rehearses_after(&self, other: &Self) -> bool {
         self.restoration.iter().any(|it| it.value.is_rehearsal) && self.is_restored_after(other)
     }
 

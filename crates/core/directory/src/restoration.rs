@@ -6,13 +6,12 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, Prefix, ShardId};
 
 use crate::{
-    CopiedEras, Directory, Layout, LayoutError, Placement, Retention, Site, Statement, Statements,
+    CopiedEras, Directory, Layout, LayoutError, Placement, Site, Statement, Statements,
     split::SERIALS_A_SERIES,
 };
 
-/// The root's word that the group goes on from copies of its disks. What it did after they were taken is lost.
-///
-/// One is signed to *shut* the group, so that an operator can repeat what must not be lost, and a later one opens it.
+/// The root's word that the group went on from copies of its disks. Only release 0.1.0 signed these: first one that *shut*
+/// the group, and then one that opened it. No server runs in a group that is [still a copy](Statements::is_still_a_copy).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Restoration {
@@ -125,15 +124,9 @@ impl Directory {
         keepers.into_values().filter(|_| will_do).collect()
     }
 
-    /// What shards go by. Copies may have an age that was raised since, and a restore sees to that before it opens them.
-    pub fn retention_in_force(&self) -> Option<Retention> {
-        self.retention.filter(|_| !self.is_shut())
-    }
-
-    /// Whether a restoration still keeps vehicles and readers out.
-    pub fn is_shut(&self) -> bool {
-        self.restoration()
-            .is_some_and(|it| !it.is_open || self.seeds.series() < it.key.series)
+    /// Whether it has heard of a restoration, and still has the keys from before that.
+    pub fn has_a_lost_historys_keys(&self) -> bool {
+        (self.restoration()).is_some_and(|it| self.seeds.series() < it.key.series)
     }
 }
 

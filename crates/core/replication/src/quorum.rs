@@ -45,8 +45,6 @@ pub struct Roster {
     pub holders: BTreeSet<ServerId>,
     /// Where the log last finished a move. No log that ends before this may lead.
     pub settled_at: LogPosition,
-    /// A restoration is under way, so the operator has accepted disks of any age.
-    pub accepts_former_disks: bool,
 }
 
 impl Roster {

@@ -83,21 +83,25 @@ pub fn context() -> Context {
     Context::new(ServerId(1), 0, Duration::MAX, gossip, Duration::ZERO)
 }
 
-/// The founding directory, as a rehearsal leaves it.
-pub fn rehearsal(is_open: bool) -> (Directory, Vec<SeriesSecret>) {
+/// The founding directory, as a restore in place by release 0.1.0 leaves it.
+pub fn restored(is_open: bool, is_rehearsal: bool) -> (Directory, Vec<SeriesSecret>) {
     let (root, mut directory) = (RootKey::from_seed(&[1; 32]), founding());
     let (secret, key) = (
         GroupSecret(Secret::new([3; 32])),
         KeyId { series: 1, date: 1 },
     );
     let handshake = HandshakeSeed::new(key, &secret, &root, root.public(), &mut rng());
-    let handshake = handshake.for_servers_only(&root);
+    let handshake = if is_open && !is_rehearsal {
+        handshake
+    } else {
+        handshake.for_servers_only(&root)
+    };
     let series = SeriesSecret { handshake, secret };
     let restoration = Restoration {
         history: 7,
         key,
         is_open,
-        is_rehearsal: true,
+        is_rehearsal,
         copied_in: Default::default(),
         unsafe_recoveries: 0,
         eras: Default::default(),

@@ -201,7 +201,7 @@ pub enum Rollback {
     CopiedDisk,
     /// The archive has a backup or a footprint from after the end of its log.
     BehindBackup,
-    /// The root key has said so, and has yet to open the group.
+    /// A server of release 0.1.0 is part way through a restore in place.
     Shut,
 }
 

@@ -35,7 +35,8 @@ pub enum Error {
          would stop shards. Nothing in it has been deleted. If this server did take part in the last restore, move \
          nothing: a peer is of a lost history, so stop the servers that took no part, and start this one again. \
          Otherwise move what it holds aside, and start this server on an empty directory. Keep what you moved until \
-         `wrenfield status` is healthy, and wipe it then, since no erasure reaches it"
+         `wrenfield status` is healthy, and wipe it then, since no erasure reaches it. If that restore was a rehearsal, or was \
+         never finished, no server can start: finish it with release 0.1.0, or run `wrenfield restore --disk`"
     )]
     MissedRestore(PathBuf),
     #[error(

@@ -276,9 +276,6 @@ pub struct Erase {
     /// have been lost then goes too. If `below` is still the count, this is taken for granted.
     #[serde(default)]
     pub all: bool,
-    /// Only for `wrenfield restore`, which repeats an erasure from a backup.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub repeats: Option<directory::Asked>,
 }
 
 /// What one server has left of the shards that it once held.

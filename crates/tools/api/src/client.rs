@@ -543,15 +543,8 @@ impl Client {
 
     /// Once this is done, no reader is given the session's reports before `below`. Their bytes go within 30 days.
     pub fn erase(&self, session: SessionId, below: u64) -> Result<Progress, Error> {
-        let (all, repeats) = (false, None);
-        self.erase_as(
-            session,
-            &Erase {
-                below,
-                all,
-                repeats,
-            },
-        )
+        let all = false;
+        self.erase_as(session, &Erase { below, all })
     }
 
     /// Likewise, saying what it means for other histories.

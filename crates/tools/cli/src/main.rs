@@ -15,6 +15,7 @@ mod histories;
 mod local;
 mod logging;
 mod losses;
+mod majority;
 mod mandate;
 mod mounts;
 mod new_sites;

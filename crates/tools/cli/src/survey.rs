@@ -131,7 +131,10 @@ impl Survey {
         match self.on_record.len() {
             _ if !self.on_record.contains(&id) => self.most_say(|it| it.removed.contains(&id)),
             1 => say_so.any(|it| it),
-            count => 2 * say_so.take(count).filter(|it| *it).count() > count - 1,
+            _ => {
+                let others = say_so.zip(&self.on_record).filter(|it| *it.1 != id);
+                crate::majority::most(others, |(says_so, _)| says_so)
+            }
         }
     }
 
@@ -141,7 +144,7 @@ impl Survey {
             0 => &self.seen[..],
             count => &self.seen[..count],
         };
-        2 * asked.iter().filter(|it| claim(&it.layout)).count() > asked.len()
+        crate::majority::most(asked, |it| claim(&it.layout))
     }
 
     pub fn latest(&self) -> &PublicDirectory {

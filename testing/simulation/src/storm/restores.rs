@@ -1,18 +1,20 @@
-//! A storm in which the group twice goes back to a cold copy, and is at last founded anew from its archive.
+//! A storm in which the group is twice founded anew from copies of its disks, and at last from its archive alone.
+//! In half of the storms, an unsafe recovery follows.
 //!
-//! Each history that is lost has splits, erasures and purges of its own, among restarts, partitions and the store's
-//! faults. No disk is lost and no server is added, since a cold copy is of the servers that there were. In one storm
-//! of four, a server is then booted on a copy of its lost disk, and after that on its cold copy.
-//! Snapshots must be noticed before anybody declares them, and no mere blackout may be taken for them.
+//! Each group has splits, erasures and purges of its own, among restarts, partitions and the store's faults. Its disks are
+//! copied twice, cold or in the midst of all that. A restore is given either copy or both, and any of the last disks. The
+//! store may have lost what it took after the first copy, and the servers may have been booted on the second.
+//! Snapshots must then be noticed before anybody declares them, and no mere blackout may be taken for them.
 
 use std::time::Duration;
 
 use directory::Archive;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use wire::ShardId;
 
 use super::{ACKED_WITHIN, Kind, PURGED_WITHIN, Spell, WHOLE_WITHIN, erase_at_random};
-use crate::{Fault, OnDisk, Shape, World};
+use crate::{ColdCopy, Fault, OnDisk, Shape, World};
 
 const SPELL: Duration = Duration::from_secs(20);
 /// For every erasure to reach a backup.
@@ -43,44 +45,129 @@ pub fn storm_of_restores(seed: u64) -> u64 {
     let mut world = World::new(seed, shape);
     world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed % 3) as usize]));
     world.run_until_whole(WHOLE_WITHIN);
-    for history in [77, 78] {
-        spell(&mut world, &mut rng);
-        let copy = world.take_cold_copy();
-        world.run_until_whole(WHOLE_WITHIN);
-        spell(&mut world, &mut rng);
-        let late = world.servers()[seed as usize % 6];
-        let lost = seed.is_multiple_of(4).then(|| world.copy_disk_of(late));
-        let file_by_file = rng.random();
-        world.return_to(&copy, file_by_file);
-        if !file_by_file {
-            world.run_until_snapshots_are_noticed();
-        }
-        world.restore_in_place(history);
-        if let Some(lost) = lost {
-            world.boot_on(late, &lost, &[]);
-            world.run_for(Duration::from_secs(10));
-            assert_eq!(world.time_of(late), None, "a lost history's disk is in");
-            world.inflict(Fault::Restart(late, OnDisk::Backup));
-            world.copy_files_of(late);
-        }
-        settle(&mut world);
+    for _ in 0..2 {
+        lose_and_restore(&mut world, &mut rng);
     }
-    spell(&mut world, &mut rng);
+    spell_without_a_copy(&mut world, &mut rng);
 
     // All that it has is archived by then, so nothing may be lost.
     world.run_for(Duration::from_secs(120));
     let acked = |world: &World| Vec::from_iter((0..world.fleet.len()).map(|it| world.acked(it)));
-    let readable =
-        |world: &mut World| Vec::from_iter((0..world.fleet.len()).map(|it| world.readable(it)));
     let before = (acked(&world), readable(&mut world));
     let new = world.restore_from(world.backups());
+    let old = format!("group-{:016x}", world.directory().group);
     world.start_new_group(new);
+    world.delete_folder(&old);
     world.run_until_whole(WHOLE_WITHIN);
     assert_eq!((acked(&world), readable(&mut world)), before);
+    if seed % 2 == 1 {
+        recover_unsafely(&mut world, &mut rng);
+    }
     world.erased.purges
 }
 
-fn spell(world: &mut World, rng: &mut ChaCha8Rng) {
+/// Each site loses a server for good, so some logs lose three. All is archived by then, so nothing may be lost.
+fn recover_unsafely(world: &mut World, rng: &mut ChaCha8Rng) {
+    world.is_reporting = true;
+    let rest = trouble(world, rng);
+    world.run_for(rest);
+    world.is_reporting = false;
+    world.run_until_acked(ACKED_WITHIN);
+    world.run_until_whole(WHOLE_WITHIN);
+    world.run_for(Duration::from_secs(120));
+    let before = readable(world);
+    let lost = [0, 2, 4].map(|first| world.servers()[first + rng.random_range(0..2)]);
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.inflict(Fault::UnsafeRecovery(lost.into()));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(directory::SiteId(site))));
+    world.run_until_whole(WHOLE_WITHIN);
+    assert_eq!(readable(world), before);
+}
+
+fn readable(world: &mut World) -> Vec<Vec<u64>> {
+    Vec::from_iter((0..world.fleet.len()).map(|it| world.readable(it)))
+}
+
+fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng) {
+    let vehicles = 0..world.fleet.len();
+    let (first, archived) = spell(world, rng);
+    let (second, _) = spell(world, rng);
+    spell_without_a_copy(world, rng);
+    let had = Vec::from_iter(vehicles.clone().map(|it| world.readable(it)));
+    let (mut disks, mut covered) = (world.snapshots(), vec![u64::MAX; vehicles.len()]);
+    let uses_the_first = rng.random_bool(0.7);
+    if rng.random_bool(0.7) {
+        disks.retain(|_| rng.random_bool(0.3));
+        covered = first.acked;
+    }
+    if uses_the_first {
+        disks.extend(first.disks);
+    }
+    if !uses_the_first || rng.random() {
+        covered = covered.max(second.acked.clone());
+        if rng.random() {
+            world.boot_on_the_last_copy(false);
+            world.run_until_snapshots_are_noticed();
+            disks.extend(world.snapshots());
+        } else {
+            disks.extend(second.disks);
+        }
+    } else if !covered.contains(&u64::MAX) {
+        let (store, group) = (world.store_at("lake"), world.directory().group);
+        for (shard, object, _) in world.archived_at("lake") {
+            if !archived.contains(&(shard, object.id.segment.last)) && rng.random() {
+                store.delete(&object.path(group, shard)).unwrap();
+            }
+        }
+    }
+    let old = format!("group-{:016x}", world.directory().group);
+    world.restore_from_disks(&disks);
+    world.delete_folder(&old);
+    world.run_until_whole(WHOLE_WITHIN);
+    for vehicle in vehicles {
+        let session = world.session_of(vehicle);
+        let (left, had) = (world.readable(vehicle), &had[vehicle]);
+        let kept = &had[..had.partition_point(|it| *it < covered[vehicle])];
+        assert!(
+            left.starts_with(kept) && left.iter().all(|it| had.contains(it)),
+            "vehicle {vehicle} had {had:?}, the disks have {kept:?}, and {left:?} are left"
+        );
+        let is_lost = |it: &u64| !left.contains(it) && *it >= world.promises.erasable(session);
+        if let Some(last) = (0..world.acked(vehicle)).rfind(is_lost) {
+            world.operator.audit_from.insert(session, last + 1);
+        }
+    }
+    settle(world);
+}
+
+/// Returns a copy of the disks, and the last flush of each segment that the store had then.
+fn spell(world: &mut World, rng: &mut ChaCha8Rng) -> (ColdCopy, Vec<(ShardId, u64)>) {
+    let rest = trouble(world, rng);
+    let copy = match rng.random() {
+        true => world.take_snapshots_while_running(),
+        false => {
+            world.run_for(rest);
+            world.take_cold_copy()
+        }
+    };
+    let archived = world.archived_at("lake").into_iter();
+    let archived = archived
+        .map(|(shard, it, _)| (shard, it.id.segment.last))
+        .collect();
+    calm_down(world, rest);
+    (copy, archived)
+}
+
+fn spell_without_a_copy(world: &mut World, rng: &mut ChaCha8Rng) {
+    // Snapshots of a running group are sure to be noticed only once it has had a blackout.
+    world.reboot_all();
+    let rest = trouble(world, rng);
+    calm_down(world, rest);
+}
+
+/// Returns how long the faults have left to run.
+fn trouble(world: &mut World, rng: &mut ChaCha8Rng) -> Duration {
     world.is_reporting = true;
     let ends = world.now() + SPELL;
     let mut spell = Spell::new(world, rng);
@@ -92,7 +179,10 @@ fn spell(world: &mut World, rng: &mut ChaCha8Rng) {
         let gap = spell.up_to(6000);
         spell.world.run_for(gap);
     }
-    let rest = spell.calm_at.saturating_sub(spell.world.now());
+    spell.calm_at.saturating_sub(spell.world.now())
+}
+
+fn calm_down(world: &mut World, rest: Duration) {
     world.run_for(rest);
     world.is_reporting = false;
     world.run_until_acked(ACKED_WITHIN);

@@ -79,16 +79,6 @@ impl Asked {
             || seq < self.below && position <= self.at
     }
 
-    /// How many reports it means of copies of the disks that were taken in `stretch`. `None` if it came before that, so
-    /// that the copies have had it already, and have since given its numbers to other reports.
-    pub fn below_in(&self, stretch: Stretch) -> Option<u64> {
-        match self.stretch.cmp(&stretch) {
-            Ordering::Less => None,
-            Ordering::Greater if self.all_before > GroupTime(0) => Some(u64::MAX),
-            _ => Some(self.below),
-        }
-    }
-
     /// Whether it means every report that `other` does.
     pub(super) fn includes(&self, other: &Self) -> bool {
         let [is_all, other_is_all] = [self, other].map(|it| it.all_before > GroupTime(0));

@@ -74,11 +74,11 @@ impl Replica {
         )
     }
 
-    /// The voter that no quorum waits for. A restoration may have put back all four other disks, so it has none.
+    /// The voter that no quorum waits for.
     pub(super) fn excused(&self) -> Option<ServerId> {
         let (away, _) = self.applied.away()?;
         let is_excused = absence::is_excused(self.all_marks_for(away), self.applied.index);
-        (is_excused && !self.roster.accepts_former_disks).then_some(away)
+        is_excused.then_some(away)
     }
 
     /// The furthest point that a quorum has reached.

@@ -114,9 +114,7 @@ impl Replica {
     ) -> RecoveryState {
         let marks = || self.marks_for(server);
         let weight = match recovery {
-            _ if !self.roster.accepts_former_disks
-                && self.is_on_a_former_disk(server, mark.incarnation, joined_at) =>
-            {
+            _ if self.is_on_a_former_disk(server, mark.incarnation, joined_at) => {
                 RecoveryState::Blank
             }
             // Its server has made promises since, of which it knows nothing.

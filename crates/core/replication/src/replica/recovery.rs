@@ -60,11 +60,9 @@ impl Replica {
     }
 
     /// A copy may lack anything that its server has promised since, so it counts as blank. Say so before
-    /// [`Self::resume`], whose proof may show that it lacks nothing. Take it back if the loss is accepted.
-    ///
-    /// The log does not record this, so that the loss can still be accepted after a restart.
-    pub fn set_is_a_copy(&mut self, is_a_copy: bool) {
-        self.is_a_copy = is_a_copy && self.had_joined;
+    /// [`Self::resume`], whose proof may show that it lacks nothing.
+    pub fn note_is_a_copy(&mut self) {
+        self.is_a_copy = self.had_joined;
     }
 
     /// While this holds, the caller must go on remembering that the disk is a copy.

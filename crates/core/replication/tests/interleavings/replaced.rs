@@ -3,7 +3,7 @@
 use std::mem::swap;
 
 use directory::ServerId;
-use wrenfield_replication::{Roster, SavedLog};
+use wrenfield_replication::SavedLog;
 
 use crate::bench::{ALL, Bench, Server};
 
@@ -71,21 +71,17 @@ fn a_late_message_from_a_dead_process_does_not_take_the_vote_from_the_live_one()
 }
 
 #[test]
-fn a_known_copy_and_two_empty_disks_are_no_quorum_until_the_loss_is_accepted() {
+fn a_known_copy_and_two_empty_disks_are_no_quorum() {
     let mut bench = Bench::founded();
     let (copy, _) = bench.machine(5);
     assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
     bench.start(1, SavedLog::default());
     bench.start(2, SavedLog::default());
     bench.start(5, copy);
-    bench.server(5).replica.set_is_a_copy(true);
+    bench.server(5).replica.note_is_a_copy();
     bench.forget_leader(&[4]);
     bench.elect(3, &ALL);
     assert!(!bench.leads(3));
-
-    bench.server(5).replica.set_is_a_copy(false);
-    bench.elect(3, &ALL);
-    assert!(bench.leads(3));
 }
 
 #[test]
@@ -121,13 +117,6 @@ fn a_replaced_machine_that_reboots_is_not_the_third_disk_of_a_quorum() {
     lose_three(&mut bench, frozen.log);
     assert!(!bench.leads(3), "it leads without an acknowledged entry");
     assert_eq!(bench.status(3).blank, [1, 2, 5].map(ServerId));
-
-    bench.server(3).replica.set_roster(Roster {
-        accepts_former_disks: true,
-        ..Roster::default()
-    });
-    bench.elect(3, &ALL);
-    assert!(bench.leads(3));
 }
 
 #[test]

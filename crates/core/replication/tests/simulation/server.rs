@@ -213,7 +213,6 @@ impl World {
                 abandoned,
                 holders: SERVERS.into(),
                 settled_at,
-                ..Roster::default()
             });
         }
         // The operator's command is repeated for ever.

@@ -180,6 +180,9 @@ impl Gossip {
         self.directory.check(other)?;
         self.patches.on_a_valid_copy();
         let (ours, theirs) = (&self.directory.signed, &other.signed);
+        if theirs.is_still_a_copy() {
+            return Ok(());
+        }
         let are_rivals = ours.is_a_rival_of(theirs);
         // An empty server believes whoever it hears first, so it is bound to no history until one has put it to work.
         let is_free = !has_entries && !self.is_confirmed() && other.version > 0;
@@ -196,7 +199,7 @@ impl Gossip {
         if are_rivals {
             return Ok(());
         }
-        let mut merged = self.merged_unless_rehearsed(other)?;
+        let mut merged = self.merged_with(other)?;
         // An empty server believes a removed thief until it hears better, and must not carry the thief's
         // removals into the series that was to cure them.
         let is_unproven = self.started_empty && !self.is_confirmed();
@@ -214,26 +217,21 @@ impl Gossip {
     /// Takes the control group's word.
     pub fn learn(&mut self, other: &Directory) -> Result<(), Invalid> {
         self.directory.check(other)?;
-        self.take(self.merged_unless_rehearsed(other)?, Vec::new());
+        self.take(self.merged_with(other)?, Vec::new());
         Ok(())
     }
 
     /// Takes an operator's change to our own copy.
     pub fn obey(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
         self.directory.check(other)?;
-        self.take(self.directory.merged(other), secrets);
+        self.take(self.merged_with(other)?, secrets);
         Ok(())
     }
 
-    /// Only an operator takes a server into a rehearsal. Nor may one's series come in alone, since no vehicle trusts it.
-    fn merged_unless_rehearsed(&self, other: &Directory) -> Result<Directory, Invalid> {
-        let (ours, merged) = (&self.directory, self.directory.merged(other));
-        let is_for_vehicles =
-            (merged.restoration()).is_none_or(|it| it.is_open && !it.is_rehearsal);
-        let key = merged.latest_key();
-        match other.signed.rehearses_after(&ours.signed)
-            || is_for_vehicles && key != ours.latest_key() && key.is_for_servers_only()
-        {
+    /// Nobody may begin a restore in place, as release 0.1.0 did. Nor may its series come in alone, since no vehicle trusts it.
+    fn merged_with(&self, other: &Directory) -> Result<Directory, Invalid> {
+        let merged = self.directory.merged(other);
+        match merged.signed.is_still_a_copy() || merged.latest_key().is_for_servers_only() {
             true => Err(Invalid::Foreign),
             false => Ok(merged),
         }
@@ -298,7 +296,7 @@ fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_group::{finalised, founding, of_the_previous_release, rehearsal};
+    use crate::test_group::{finalised, founding, of_the_previous_release, restored};
 
     #[test]
     fn only_the_root_finalises_an_upgrade() {
@@ -342,19 +340,20 @@ mod tests {
     }
 
     #[test]
-    fn only_an_operator_takes_a_server_with_logs_into_a_rehearsal() {
-        for is_open in [false, true] {
-            let (whole, secrets) = rehearsal(is_open);
+    fn nobody_takes_a_server_into_a_rehearsal_or_an_unfinished_restore() {
+        for (is_open, is_rehearsal) in [(false, true), (true, true), (false, false)] {
+            let (whole, secrets) = restored(is_open, is_rehearsal);
             let mut series_alone = whole.clone();
             series_alone.signed.restoration = None;
             let mut gossip = Gossip::new(founding(), None, Vec::new());
             for stolen in [&whole, &series_alone] {
-                _ = gossip.hear(stolen, secrets.clone(), true);
+                for has_entries in [true, false] {
+                    _ = gossip.hear(stolen, secrets.clone(), has_entries);
+                }
+                assert!(gossip.obey(stolen, secrets.clone()).is_err());
                 assert!(gossip.learn(stolen).is_err(), "a log may keep it");
                 assert!(**gossip.directory() == founding());
             }
-            gossip.obey(&whole, secrets).unwrap();
-            assert_eq!(gossip.directory().history(), 7);
         }
     }
 }

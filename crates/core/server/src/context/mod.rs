@@ -57,7 +57,7 @@ pub(crate) struct DiskState {
     pub flushes_unwritten: usize,
     /// The memory that those hold.
     pub bytes_unwritten: usize,
-    /// It was a copy at the start, and no restoration has accepted that since.
+    /// It was a copy at the start.
     pub is_a_copy: bool,
     /// It had nothing on it at the start.
     pub began_empty: bool,
@@ -98,15 +98,9 @@ impl Context {
     }
 
     /// Whether this server runs on a copy of its disk, and so may every other. It then learns the time from a peer as
-    /// usual, but helps to begin no era, so a group of copies serves nothing until the root key has spoken.
+    /// usual, but helps to begin no era, so a group of copies serves nothing.
     pub fn awaits_restoration(&self) -> bool {
-        self.is_on_a_copy() && self.stamp().is_none()
-    }
-
-    /// Whether this server started on a copy of its disk, and no restoration has said to go on from that.
-    /// Only one that is under way says so: once it has opened the group, there are new promises for a copy to lack.
-    pub fn is_on_a_copy(&self) -> bool {
-        self.disk.is_a_copy && self.directory().restoration().is_none_or(|it| it.is_open)
+        self.disk.is_a_copy && self.stamp().is_none()
     }
 
     pub fn holds_lease(&self, replica: &Replica) -> bool {

@@ -12,8 +12,8 @@ mod sources;
 use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{
-    Asked, Bucket, Child, Erasure, Layout, LayoutError, LogId, LogPosition, Milestone, Object,
-    Phase, Segment, Shard, Site, Stretch,
+    Bucket, Child, Layout, LayoutError, LogId, LogPosition, Milestone, Object, Phase, Segment,
+    Shard, Site,
 };
 use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
@@ -70,28 +70,6 @@ pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clon
     let mut roots = BTreeSet::from_iter(roots);
     backups.for_each(|it| _ = roots.remove(&it.shard));
     roots.into_iter().collect()
-}
-
-/// The erasures in `backups` that copies of the disks from `stretch` may lack, the latest first. Each comes with how
-/// many of the copies' reports it means.
-pub fn erasures_since<'a>(
-    stretch: Stretch,
-    backups: impl IntoIterator<Item = &'a Backup>,
-) -> Vec<(SessionId, u64, Asked)> {
-    // A shard and each of its ancestors have their own records of one erasure.
-    let mut merged = BTreeMap::new();
-    for manifest in backups.into_iter().filter_map(Backup::manifest) {
-        for &Erasure { session, asked, .. } in manifest.erasures.all() {
-            let known = merged.entry((asked.stretch, session)).or_insert(asked);
-            known.below = known.below.max(asked.below);
-            known.at = known.at.max(asked.at);
-            known.all_before = known.all_before.max(asked.all_before);
-        }
-    }
-    let latest_first = merged.into_iter().rev();
-    latest_first
-        .filter_map(|((_, session), asked)| Some((session, asked.below_in(stretch)?, asked)))
-        .collect()
 }
 
 /// How many of each session's first reports some backup of one history says are erased.

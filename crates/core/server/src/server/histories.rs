@@ -1,9 +1,7 @@
-//! Keeps a history that a restore in place has ended apart from the one that goes on.
+//! Keeps a history that release 0.1.0 has ended, by a restore in place, apart from the one that goes on.
 //!
 //! The two give the same terms, indexes and generations to different entries, so Raft cannot tell their logs apart.
-//! Servers of different histories therefore exchange nothing but directories. A disk passes from one history to the
-//! next only if the restoration [lists its last era](directory::CopiedEras). Unless it is a known copy, it must also do so
-//! while the restoration has the group shut, which is when the operator vouches for it.
+//! Servers of different histories therefore exchange nothing but directories, and only an empty server passes from one to another.
 
 use std::time::Duration;
 
@@ -137,17 +135,26 @@ impl Server {
         }
     }
 
-    /// Whether it has just heard of a restoration, and its logs may be of the lost history. It then does nothing more,
-    /// and must be stopped. It has not saved that news, so a restart changes nothing.
+    /// Whether it has just heard of a restoration, and its logs may be of the lost history, or its own disk is of one that
+    /// never served. It then does nothing more, and must be stopped. It saves no such news, so a restart changes nothing.
     pub fn has_missed_a_restoration(&self) -> bool {
         let directory = self.cx.directory();
+        // An empty disk of a group that was restored from its archive begins with checkpoints.
+        let has_run =
+            || self.has_entries() && !(self.cx.disk.began_empty && self.followed.version == 0);
         directory.restoration().is_some_and(|it| {
-            it.history != self.followed.history()
-                && !self.past.has_joined(&it)
-                && !self.past.is_ahead_of(directory)
-                && (!it.eras.admit(&self.disk_past(), !it.is_open)
-                    || it.is_open && self.may_have_run_on())
+            directory.signed.is_still_a_copy()
+                || it.history != self.followed.history()
+                    && !self.past.has_joined(&it)
+                    && !self.past.is_ahead_of(directory)
+                    && has_run()
         })
+    }
+
+    /// What has yet to be applied, or is being fetched, counts too, or it would arrive in the other history.
+    pub(super) fn has_entries(&self) -> bool {
+        !self.unlisted.is_empty()
+            || (self.raft_groups.values()).any(|it| it.replica.has_entries() || it.is_fetching())
     }
 
     /// Copies that await a restoration may be spare machines, and so may the empty servers among them. What they are told
@@ -156,7 +163,7 @@ impl Server {
         let cx = &self.cx;
         let may_be_spare =
             cx.disk.is_a_copy || cx.gossip.started_empty() && cx.directory().version > 0;
-        let is_of_a_history = !may_be_spare || cx.stamp().is_some() || cx.directory().is_shut();
+        let is_of_a_history = !may_be_spare || cx.stamp().is_some();
         if is_of_a_history && std::mem::take(&mut self.is_directory_unsaved) {
             out.jobs.push(Job::SaveDirectory(SavedDirectory {
                 directory: self.followed.clone(),
@@ -165,7 +172,7 @@ impl Server {
         }
     }
 
-    /// For `restore --in-place` of release 0.1.0.
+    /// It tells `unsafe-recover` which disks are copies. The rest is for the commands of release 0.1.0.
     pub fn disk_past(&self) -> DiskPast {
         let ms_since = |at| self.cx.now.saturating_sub(at).as_millis() as u64;
         DiskPast {
@@ -178,16 +185,5 @@ impl Server {
                 .filter(|it| self.past.provenance.eras.last() == Some(&it.era.0))
                 .map_or(0, |it| it.time().0.saturating_sub(it.era.0 / 1_000_000)),
         }
-    }
-
-    /// Eras cannot show that, if the snapshots were taken while the group ran.
-    fn may_have_run_on(&self) -> bool {
-        let disk = &self.cx.disk;
-        if disk.began_empty {
-            let mut replicas = self.raft_groups.values();
-            return self.followed.version > 0 && replicas.any(|it| it.replica.position().index > 0);
-        }
-        // A known copy, and a disk that has lost its directory, are judged by their eras alone.
-        (!disk.is_a_copy || self.has_claimed_disk) && !self.cx.gossip.started_empty()
     }
 }

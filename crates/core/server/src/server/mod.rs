@@ -296,7 +296,6 @@ impl Server {
             .into_iter()
             .for_each(|time| self.cx.clock.recall(time));
         self.cx.redirects.follow(&directory);
-        self.cx.disk.is_a_copy = self.cx.is_on_a_copy();
         self.ingress.follow_routes(&self.cx, &mut self.rpc);
         self.slow
             .follow_layout(self.cx.me, &directory.layout, self.cx.now);
@@ -304,9 +303,6 @@ impl Server {
             .watch(self.cx.me, &directory.layout, self.cx.now);
         for raft_group in self.raft_groups.values_mut() {
             raft_group.follow_directory(&directory);
-            if !self.cx.is_on_a_copy() {
-                raft_group.replica.set_is_a_copy(false);
-            }
         }
         self.host_saved_replicas();
         for log in directory.layout.logs_held_by(self.cx.me) {

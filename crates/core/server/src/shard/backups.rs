@@ -212,8 +212,7 @@ impl Backups {
     }
 }
 
-/// The settings under which this server may write to its store, if only a backup. While a restoration has the group
-/// shut, the backups there are the only record of what it has lost.
+/// The settings under which this server may write to its store, if only a backup.
 pub(super) fn archive_for(cx: &Context) -> Option<&Archive> {
     let directory = cx.directory();
     let (archive, region) = (
@@ -221,7 +220,7 @@ pub(super) fn archive_for(cx: &Context) -> Option<&Archive> {
         directory.layout.region_of_server(cx.me)?,
     );
     let is_ours = archive.url_in(region).is_some() && !archive.unconfirmed.contains(region);
-    (is_ours && !directory.is_shut()).then_some(archive)
+    is_ours.then_some(archive)
 }
 
 /// Whether a restore would take the same from both. It places the shards afresh.

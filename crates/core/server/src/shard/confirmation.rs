@@ -71,12 +71,7 @@ impl Shard {
 
     fn backup_delay(&self, awaited: &Awaited, cx: &Context) -> Option<BackupDelay> {
         let directory = cx.directory();
-        // A rehearsal never writes to its store. A restore writes only once it opens, and until then can be run again.
-        if directory.store_of(cx.me).is_none()
-            || directory.signed.is_a_rehearsal()
-            || directory.is_shut()
-            || self.is_stored(awaited, cx) == Some(true)
-        {
+        if directory.store_of(cx.me).is_none() || self.is_stored(awaited, cx) == Some(true) {
             return None;
         }
         let obstacle = (self.backups.obstacle.as_ref()).or(self.footprints.obstacle.as_ref());

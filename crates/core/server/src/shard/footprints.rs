@@ -55,9 +55,9 @@ struct Attempt {
     stage: Stage,
 }
 
-/// Until an upgrade from release 0.1.0 is finalised, backups must do instead. A group that is shut serves nobody.
+/// Until an upgrade from release 0.1.0 is finalised, backups must do instead.
 pub(super) fn are_left(cx: &Context) -> bool {
-    cx.directory().group_version() >= GroupVersion::V2 && !cx.directory().is_shut()
+    cx.directory().group_version() >= GroupVersion::V2
 }
 
 impl LastEntry {

@@ -42,7 +42,7 @@ impl Shard {
             }
         );
         if self.is_unconfirmed(cx) && !is_about_history(&body) && !reinstates
-            || (cx.directory().is_shut() || self.state.ledger.owes_endings())
+            || (cx.directory().has_a_lost_historys_keys() || self.state.ledger.owes_endings())
                 && is_for_vehicles_or_readers(&body)
         {
             return Err(body);
@@ -261,7 +261,7 @@ fn is_about_history(body: &RequestBody) -> bool {
     )
 }
 
-/// A group that a restoration has shut takes only its operator's commands.
+/// A shard that has yet to repeat a lost history's endings takes only its operator's commands.
 fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
     match body {
         RequestBody::Verdicts(_) => true,

@@ -80,7 +80,6 @@ impl Shard {
         }
         status.evidence = self.evidence(&view);
         let signs = [
-            (cx.directory().is_shut(), Rollback::Shut),
             (cx.awaits_restoration(), Rollback::CopiedDisk),
             (self.is_behind(replica, cx), Rollback::BehindBackup),
             (

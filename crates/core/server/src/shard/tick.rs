@@ -86,7 +86,7 @@ impl Shard {
             leader.allow_for_loss(&view, cx);
         }
         // The calendar knows of a blackout only once the new era has committed.
-        if let Some(retention) = &cx.directory().retention_in_force()
+        if let Some(retention) = &cx.directory().retention
             && may_force_a_flush
             && view.state.ledger.era == leader.ledger.era
             // A thief's retention must not reach reports that have yet to come.

@@ -139,7 +139,6 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         Err(Refusal::NoSuchShard(_)) if erase.all => 0,
         Err(refusal) => return Err(refusal.into()),
         // Only a lost history knew it, and that may have left its reports in the store.
-        _ if erase.repeats.is_some() => 0,
         _ if erase.all && has_lost_a_history(&api).await? => 0,
         _ => return Err(Refusal::UnknownSession(session).into()),
     };
@@ -148,10 +147,9 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         let why = format!("session {session} has saved only {saved} reports");
         return Err(Failure::new(StatusCode::CONFLICT, why));
     }
-    let scope = match erase.repeats {
-        Some(asked) => directory::ErasureScope::Repeated(asked),
-        None if erase.all || below == saved => directory::ErasureScope::All,
-        None => directory::ErasureScope::Numbered,
+    let scope = match erase.all || below == saved {
+        true => directory::ErasureScope::All,
+        false => directory::ErasureScope::Numbered,
     };
     confirmation::carry_out(
         api,

@@ -23,11 +23,7 @@ impl Connection {
     /// Comes before any change to the store.
     pub(super) fn check_is_ours(&self, directory: &Directory) -> Result<(), Error> {
         let history = directory.history();
-        if directory.is_shut() {
-            return Err(Error::Invalid("a restore has the group shut".into()));
-        } else if lock(&self.owned)
-            .is_some_and(|(by, at)| by == history && at.elapsed() < CHECK_LASTS)
-        {
+        if lock(&self.owned).is_some_and(|(by, at)| by == history && at.elapsed() < CHECK_LASTS) {
             return Ok(());
         }
         let owner = self.call(|store| ownership::owner(store, directory))?;

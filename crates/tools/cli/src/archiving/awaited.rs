@@ -65,13 +65,12 @@ impl Backups {
                 Some(Rollback::Shut) => return Self::Shut,
                 _ => {}
             }
-            let is_a_copy = |it: &&GroupStatus| signs(it).any(|it| it == Rollback::CopiedDisk);
-            let copies = statuses.iter().filter(is_a_copy).count();
-            if look + 1 == MAX_LOOKS && 2 * copies > statuses.len() {
+            let is_a_copy = |it: &GroupStatus| signs(it).any(|it| it == Rollback::CopiedDisk);
+            if look + 1 == MAX_LOOKS && crate::majority::most(&statuses, is_a_copy) {
                 return Self::MayBeOnCopies;
             }
             // Servers that have just started have yet to find out how many are on copies.
-            if copies > 0 {
+            if statuses.iter().any(is_a_copy) {
                 continue;
             }
             if archive.is_none() {

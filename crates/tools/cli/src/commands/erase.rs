@@ -100,7 +100,6 @@ impl Erase {
         let erase = api::Erase {
             below: summary.reports,
             all: true,
-            repeats: None,
         };
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
         let changes = self.hide(&mut group, session, &erase)?;
@@ -159,11 +158,7 @@ impl Erase {
         self.consent.ask(&format!(
             "This destroys whatever is left of the reports of {name} (session {session}), {why}."
         ))?;
-        let erase = api::Erase {
-            below,
-            all: true,
-            repeats: None,
-        };
+        let erase = api::Erase { below, all: true };
         let changes = self.hide(group, session, &erase)?;
         println!("erased whatever was left of the reports of {name}");
         if self.now {
@@ -183,7 +178,6 @@ impl Erase {
         let erase = api::Erase {
             below: 0,
             all: true,
-            repeats: None,
         };
         purge(group, |server| server.erase_as(session, &erase)).map_err(|error| {
             match error.downcast_ref() {

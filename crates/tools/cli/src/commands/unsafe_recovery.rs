@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory, ShardStage};
 use authority::{Authority, Paths};
-use directory::{CopiedEras, Layout, LogId, Phase, ReplicaReports, ServerId};
+use directory::{Layout, LogId, Phase, ReplicaReports, ServerId};
 
 use super::membership::note_removal;
 use crate::{
@@ -79,30 +79,15 @@ impl UnsafeRecovery {
         }
         layout.removed.extend(&lost);
 
-        let mut at_stake = Vec::new();
-        for (log, _) in layout.placements() {
-            if let Some(holders) = layout.lost_holders(log) {
-                at_stake.push(log);
-                lost.extend(holders);
-            }
-        }
         let replicas = replicas_left(&group, &layout);
-        let emptied = layout.give_up_the_emptied(&replicas)?;
-        check_for_empty_disks(&mut group, &layout, &replicas)?;
-        let before = layout.clone();
+        let plan = directory::Abandonment::plan(layout, lost, &replicas)?;
+        let (lost, at_stake, emptied) = (&plan.lost, &plan.at_stake, &plan.emptied);
+        check_for_empty_disks(&mut group, &plan.layout, &replicas)?;
         ensure!(
-            !at_stake.is_empty() || !emptied.is_empty(),
+            !at_stake.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
-        let emptied = Vec::from_iter(emptied.into_iter().map(LogId::Shard));
-        for log in Vec::from_iter(emptied.iter().filter(|it| !at_stake.contains(it))) {
-            at_stake.push(*log);
-            lost.extend(layout.lost_holders(*log).into_iter().flatten());
-        }
-        layout.unsafe_recovery(&lost)?;
-        if self.trust_earlier_backups {
-            layout.trust_earlier_backups();
-        }
+        let layout = plan.accepted(self.trust_earlier_backups)?;
         let given_up = match (&emptied[..], &directory.archive) {
             ([], _) => String::new(),
             (logs, archive) => format!(
@@ -126,7 +111,7 @@ impl UnsafeRecovery {
         };
         let check = || {
             check_who_answers(&group, &directory, &layout)
-                .and_then(|()| check_for_fetches(&group, &layout, &at_stake))
+                .and_then(|()| check_for_fetches(&group, &layout, at_stake))
         };
         check()?;
         if let Some((id, _)) = layout.servers().find(|(id, _)| !replicas.contains_key(id)) {
@@ -140,13 +125,13 @@ impl UnsafeRecovery {
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
              go on only if they cannot be brought back with their disks.{given_up}{forgotten}",
-            text::list(&lost),
-            text::logs(&at_stake)
+            text::list(lost),
+            text::logs(at_stake)
         ))?;
         // The answer may have been long in coming.
         check()?;
         let replicas = replicas_left(&group, &layout);
-        check_for_empty_disks(&mut group, &before, &replicas)?;
+        check_for_empty_disks(&mut group, &plan.layout, &replicas)?;
 
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
@@ -168,7 +153,7 @@ impl UnsafeRecovery {
         authority.adopt_handshake_key(*unsafe_recovery.secret.handshake_key())?;
         println!(
             "abandoned servers {}, and every vehicle must handshake again",
-            text::list(&lost)
+            text::list(lost)
         );
         println!(
             "once repair is done, repeat any recent `revoke`, `enroll --replace` or `erase`; those that had reached an \
@@ -290,7 +275,8 @@ fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
 fn are_on_copies(group: &Group, layout: &Layout) -> bool {
     let servers = layout.servers().map(|(id, it)| (id, it.clone())).collect();
     let disks = survey::ask_each(group, &servers, |it| Ok(it.replicas()?.disk));
-    CopiedEras::are_held_up(&disks)
+    let used = disks.values().filter(|it| !it.eras.is_empty());
+    crate::majority::most(used, |it| it.is_an_unproven_copy)
 }
 
 /// The last directory of a control group that has just been lost may still be spreading, so this gives that 10 s.

@@ -173,8 +173,8 @@ impl Group {
         });
         let before = self.servers.len();
         for (id, member) in &members {
-            let others = Vec::from_iter(seen.iter().filter(|(other, _)| *other != id));
-            if 2 * others.iter().filter(|(_, it)| it.contains(id)).count() > others.len() {
+            let others = seen.iter().filter(|(other, _)| *other != id);
+            if crate::majority::most(others, |(_, it)| it.contains(id)) {
                 self.avoid(member);
             }
         }

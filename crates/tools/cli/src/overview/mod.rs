@@ -307,7 +307,7 @@ impl Overview {
     /// A later backup is a fact, whoever has heard of it. The other signs count only if most servers see them, since
     /// one that is cut off may be the only copy, or have missed the end of a restore.
     pub fn sign_that_needs_a_restore(statuses: &[GroupStatus]) -> Option<api::Rollback> {
-        let signs = Vec::from_iter(statuses.iter().filter_map(|status| {
+        let signs = Vec::from_iter(statuses.iter().map(|status| {
             let roles = Roles::of_group(status);
             let logs = Vec::from_iter(status.logs.iter().map(|(id, seen)| {
                 Log::new(
@@ -319,8 +319,8 @@ impl Overview {
             }));
             Self::reason_to_restore(&Vec::from_iter(&logs))
         }));
-        let is_common = 2 * signs.len() > statuses.len();
-        let signs = signs.into_iter();
+        let is_common = crate::majority::most(&signs, Option::is_some);
+        let signs = signs.into_iter().flatten();
         signs
             .filter(|it| is_common || *it == api::Rollback::BehindBackup)
             .max()

@@ -128,7 +128,7 @@ impl Archiver {
             ];
         }
         // Nothing in the store may change until the lost history's erasures have been repeated.
-        if view.directory.is_shut() || view.state.ledger.owes_endings() {
+        if view.state.ledger.owes_endings() {
             return Vec::new();
         }
         let is_memtable_old = view
@@ -482,7 +482,7 @@ impl Archiver {
         let (calendar, time) = (&view.state.calendar, view.state.time);
         let retention = view
             .directory
-            .retention_in_force()
+            .retention
             .filter(|it| GroupTime(0) < it.expire_before && it.expire_before <= time);
         out.jobs.push(Job::Sweep(Sweep {
             expired_until: retention.map(|it| {

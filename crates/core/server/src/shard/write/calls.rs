@@ -74,10 +74,6 @@ impl Leader {
                 if !cx.directory().keepers_of(session.prefix()).is_empty() =>
             {
                 let is_known = self.draft_erasure(session, 0, scope, view, cx);
-                // The lost history has said that already, and the restore must not wait for a store.
-                if matches!(scope, ErasureScope::Repeated(_)) && cx.directory().is_shut() {
-                    return Some(Reply::Done);
-                }
                 let erasures = &view.state.manifest.erasures;
                 let count = erasures.count_through(session);
                 if erasures.due() < count {
@@ -209,24 +205,15 @@ impl Leader {
     ) -> bool {
         self.erase_mail(session, view);
         let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
-        let known = self.session(session, view);
-        let saved = known.position.next;
-        // A rehearsal ranks later than the real group, which goes on saving. So it speaks only for the reports that it has,
-        // and only if they all came with the copies. The real group gives the numbers of any others to reports of its own.
-        let is_rehearsed = cx.directory().signed.is_a_rehearsal();
-        let are_all_copied = (self.ledger.copy).is_some_and(|it| known.heard_by() < it.until);
+        let saved = self.session(session, view).position.next;
         let asked = match scope {
             ErasureScope::Repeated(asked) => asked,
             _ => Asked {
                 stretch: cx.directory().stretch(),
-                below: match is_rehearsed {
-                    true if are_all_copied => below.min(saved),
-                    true => 0,
-                    false => below,
-                },
+                below,
                 at: view.time.max(view.state.time),
                 all_before: last_cut
-                    .filter(|_| scope == ErasureScope::All && !is_rehearsed)
+                    .filter(|_| scope == ErasureScope::All)
                     .unwrap_or_default(),
             },
         };
@@ -241,10 +228,6 @@ impl Leader {
                 view,
             );
             self.back_up_for(session);
-            // It is repeated from a lost history, which may have said that the bytes were gone.
-            if cx.directory().is_shut() {
-                self.command(Command::Purge, view);
-            }
             return false;
         }
         true

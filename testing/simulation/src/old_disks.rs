@@ -1,0 +1,60 @@
+//! Copies of disks as sources of a restore. The product's own code reads them, plans and writes the objects.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use directory::ServerId;
+use server::restore::Replayed;
+use storage::restore::StoppedDisk;
+use wire::ShardId;
+
+use crate::{
+    World,
+    daemon::Notices,
+    disk::{Disk, Image, Mounted},
+};
+
+#[derive(Clone)]
+pub struct CopiedDisk(pub(crate) Image);
+
+#[derive(Default)]
+pub(crate) struct OldDisks {
+    pub stopped: Vec<StoppedDisk>,
+    pub replicas: BTreeMap<ShardId, Vec<Replayed>>,
+    mounts: Vec<host::fs::Mount>,
+}
+
+impl World {
+    /// Of every server's disk, at this instant.
+    pub fn snapshots(&self) -> Vec<CopiedDisk> {
+        let copy = |id| CopiedDisk(self.machines[&id].disk.state().copy());
+        self.servers().into_iter().map(copy).collect()
+    }
+
+    pub(crate) fn read_old_disks(&self, disks: &[CopiedDisk]) -> OldDisks {
+        let mut old = OldDisks::default();
+        for (number, CopiedDisk(image)) in disks.iter().enumerate() {
+            let name = format!("old-{}-{number}", self.former_groups);
+            let (path, disk) = (self.folder.path().join(name), Disk::new(0, ServerId(0), 0));
+            disk.state().image = image.clone();
+            let mounted = Mounted::new(disk, path.clone(), Notices::unheard());
+            old.mounts
+                .push(host::fs::mount(path.clone(), Arc::new(mounted)));
+            old.stopped.push(StoppedDisk::open(&path).unwrap());
+        }
+        let records = old.stopped.iter().filter_map(|it| it.record.as_ref());
+        let latest = records.max_by_key(|it| it.recency());
+        for (number, disk) in old.stopped.iter().enumerate() {
+            let contents = disk.replay(
+                number,
+                latest.expect("some disk has a directory"),
+                &disk.log_folder(),
+            );
+            let contents = contents.unwrap();
+            assert!(contents.damaged.is_empty(), "{:?}", contents.damaged);
+            for (shard, replica) in contents.replicas {
+                old.replicas.entry(shard).or_default().push(replica);
+            }
+        }
+        old
+    }
+}
