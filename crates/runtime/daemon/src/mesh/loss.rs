@@ -89,7 +89,8 @@ mod tests {
 
     #[test]
     fn only_steady_loss_on_a_path_with_room_counts() {
-        assert_eq!(found_at(|sweep| (2 * sweep, 30, false)), Some(2));
+        // The first sweep with losses only turns pacing on.
+        assert_eq!(found_at(|sweep| (2 * sweep, 30, false)), Some(3));
         let rare = |sweep| (sweep / 10, 30, false);
         let one_burst = |sweep: u32| (500 * sweep.min(1), 30, false);
         let full = |sweep| (9 * sweep, if sweep % 6 == 0 { 130 } else { 30 }, false);

@@ -506,9 +506,11 @@ fn frames_go_round_a_stripe_that_is_stuck_and_stay_in_order() {
     let frames = Vec::from_iter((1..100).map(|nth| (1, Bytes::from(vec![nth; 9_000]))));
     two.received.clear();
 
+    one.mesh.allow(stripes::KEPT_FOR);
     (frames.iter()).for_each(|(_, frame)| one.send(2, frame.clone()));
     run_until(&mut one, &mut two, |one, two| {
         one.send(2, "heartbeat");
+        one.now += Duration::from_micros(200);
         two.now += Duration::from_millis(5);
         two.received.len() >= frames.len()
     });
