@@ -181,7 +181,7 @@ impl<'p> Service<'p> {
         if takes_readings {
             self.cpu_read_at = now;
             self.server.on_cpu_time(now, clock::thread_cpu());
-            (self.server).on_copies_sent(self.storage.copy_source().bytes_sent());
+            (self.server).on_bytes_copied(self.storage.copy_source().bytes_copied());
         }
         self.turn_ended_at = now;
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);

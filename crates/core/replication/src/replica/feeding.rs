@@ -21,6 +21,7 @@ use crate::quorum::Claim;
 const APPEND_BYTES: usize = 16 << 10;
 /// Bulk keeps lag far below this. So a follower that is later has some other trouble, and is not waited for.
 const IN_STEP_WITHIN: Duration = Duration::from_secs(1);
+const SETTLES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Feed {
@@ -28,6 +29,8 @@ pub(super) struct Feed {
     spent: usize,
     /// An entry goes whole, however little was proposed. With no credit for the excess, later proposals pay for it.
     overdrawn: usize,
+    /// When the queue that its catching up made will have gone.
+    settles_at: Duration,
     /// Timed by appends. The limit on those in flight bounds them.
     to_disk: Path,
     /// Timed by heartbeats, while the follower is live.
@@ -106,6 +109,9 @@ impl Feed {
     }
 
     fn on_sent(&mut self, number: Index, on_credit: usize, at: Duration) {
+        if on_credit > 0 {
+            self.settles_at = at + SETTLES_WITHIN;
+        }
         self.spent += on_credit;
         self.to_disk.credit.spend(on_credit, at);
         self.over_link.credit.spend(on_credit, at);
@@ -182,6 +188,23 @@ impl Replica {
             awaited.extend(behind.pop().map(|(_, nearest)| nearest));
         }
         awaited
+    }
+
+    /// Whether a follower has just been sent entries on credit. To hand it the lead now would stop reports for longer.
+    pub fn has_just_fed(&self, server: ServerId, now: Duration) -> bool {
+        let follower = self
+            .leadership
+            .as_ref()
+            .and_then(|it| it.followers.get(&server));
+        follower.is_some_and(|it| now < it.feed.settles_at)
+    }
+
+    /// Has catching up rest when all other bulk does. See [`Credit::align`].
+    pub fn align_credit(&mut self, shared: Duration, now: Duration) {
+        for follower in (self.leadership.iter_mut()).flat_map(|it| it.followers.values_mut()) {
+            follower.feed.to_disk.credit.align(shared, now);
+            follower.feed.over_link.credit.align(shared, now);
+        }
     }
 
     /// The longest queue on the way to any follower. A commit waits for only two, so its time says nothing of the others.

@@ -26,7 +26,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 pub(crate) struct Terms {
     /// A class with a higher target pushes one with a lower down to its floor.
     target: Duration,
-    /// That floor: a byte for every this many fresh ones, whatever the lag.
+    /// The target for a lag that the leader reports.
+    reported_target: Duration,
+    /// The floor: a byte for every this many fresh ones, whatever the lag.
     fresh_bytes_a_byte: isize,
     /// How many vehicles may queue: this many, and this many for each packet of credit.
     places: (usize, f32),
@@ -36,12 +38,15 @@ impl Terms {
     /// After a failover many come at once, and a refusal would cost them far longer than the queue does.
     pub const CATCHING_UP: Self = Self {
         target: CATCHING_UP_LAG,
+        reported_target: CATCHING_UP_LAG,
         fresh_bytes_a_byte: 2,
         places: (1024, 4.0),
     };
     /// The queue is shorter than a vehicle's timeout.
     pub const BACKLOG: Self = Self {
-        target: BULK_LAG,
+        // A round trip meets several queues and may just miss a batch, so it lags while the links still have room.
+        target: Duration::from_millis(BULK_LAG.as_millis() as u64 * 3 / 2),
+        reported_target: BULK_LAG,
         fresh_bytes_a_byte: 32,
         places: (2, 0.5),
     };
@@ -74,6 +79,12 @@ impl Gate {
             packets: 0,
             hurried: None,
         }
+    }
+
+    /// See [`Credit::on_answer`].
+    pub fn on_answer(&mut self, sent_at: Duration, reported_lag: Duration, now: Duration) {
+        let scale = (self.terms.target).div_duration_f64(self.terms.reported_target);
+        (self.credit).on_answer(sent_at, reported_lag.mul_f64(scale), now);
     }
 
     /// Whether a packet may come in. One that `continues` is the next from a vehicle that is being served.

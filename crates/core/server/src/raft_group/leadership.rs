@@ -191,6 +191,7 @@ impl RaftGroup {
         if preferred != cx.me
             && slow.has_room(preferred)
             && !self.is_left_behind(preferred)
+            && !self.replica.has_just_fed(preferred, cx.now)
             && steady_for >= self.leadership.transfer_back_after
             && self.replica.transfer_leadership(Some(preferred))
         {

@@ -190,7 +190,7 @@ impl Lane {
         {
             self.round_trip = now - first_at;
             for gate in &mut self.gates {
-                gate.credit.on_answer(first_at, lag, now);
+                gate.on_answer(first_at, lag, now);
             }
         }
         for earlier in self.unanswered.range_mut(..at) {

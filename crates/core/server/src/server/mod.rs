@@ -220,8 +220,8 @@ impl Server {
         self.slow.checks.used_cpu(cpu, now);
     }
 
-    /// Takes a fresh reading of all the bytes of history that this server has sent in copies.
-    pub fn on_copies_sent(&mut self, bytes: u64) {
+    /// Takes a fresh reading of all the bytes of history that this server has copied to or from peers, or uploaded.
+    pub fn on_bytes_copied(&mut self, bytes: u64) {
         self.slow.checks.copied_bytes = bytes;
     }
 

@@ -277,6 +277,7 @@ fn upload(
         checksum.update(&bytes);
         digest.update(&bytes);
         upload.write(&bytes)?;
+        shared.copy_limits.count(bytes.len());
     }
     let (shard, digest) = (transfer.shard, digest.finalize().into());
     Voucher {

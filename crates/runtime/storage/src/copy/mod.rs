@@ -11,7 +11,10 @@ mod source;
 use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -55,12 +58,17 @@ pub type Dial = Arc<dyn Fn(ServerId, Duration) -> io::Result<Box<dyn Stream>> + 
 pub struct Limits {
     pub incoming: Throttle,
     outgoing: Throttle,
-    bytes_sent: AtomicU64,
+    bytes_copied: AtomicU64,
     /// Small enough, at a low rate, that a peer who shares the limit with others does not time out.
     pub range_bytes: usize,
 }
 
 impl Limits {
+    /// Notes bulk that has crossed a link, so that a full link is not taken for a slow server.
+    pub fn count(&self, bytes: usize) {
+        self.bytes_copied.fetch_add(bytes as u64, Relaxed);
+    }
+
     pub fn new(bytes_per_s: u64) -> Self {
         let throttle = || Throttle::new(bytes_per_s);
         let range_bytes = ((bytes_per_s / 16) as usize)
@@ -69,7 +77,7 @@ impl Limits {
         Self {
             incoming: throttle(),
             outgoing: throttle(),
-            bytes_sent: AtomicU64::new(0),
+            bytes_copied: AtomicU64::new(0),
             range_bytes,
         }
     }

@@ -24,9 +24,9 @@ impl CopySource {
         Self(Arc::downgrade(shared))
     }
 
-    /// In all its replies so far.
-    pub fn bytes_sent(&self) -> u64 {
-        (self.0.upgrade()).map_or(0, |shared| shared.copy_limits.bytes_sent.load(Relaxed))
+    /// To and from peers, and to the archive.
+    pub fn bytes_copied(&self) -> u64 {
+        (self.0.upgrade()).map_or(0, |shared| shared.copy_limits.bytes_copied.load(Relaxed))
     }
 
     /// Answers one peer, blocking until it hangs up or falls silent.
@@ -47,7 +47,7 @@ impl CopySource {
                 return send(&mut stream, &Reply::Held(held.len() as u32)).map(|()| true);
             }
             if let Some(shared) = self.0.upgrade() {
-                (shared.copy_limits.bytes_sent).fetch_add(framed.len() as u64, Relaxed);
+                shared.copy_limits.count(framed.len());
             }
             send_framed(&mut stream, &framed).map(|()| true)
         };

@@ -305,7 +305,9 @@ impl Copying<'_> {
             lock(&self.failed).insert(peer);
         });
         let parts: Option<Vec<_>> = replies.ok()?.into_iter().map(bytes_in).collect();
-        Some(Bytes::from(parts?.concat())).filter(|it| it.len() as u64 == len)
+        let bytes = Bytes::from(parts?.concat());
+        self.shared.copy_limits.count(bytes.len());
+        Some(bytes).filter(|it| it.len() as u64 == len)
     }
 }
 
