@@ -19,4 +19,4 @@ If the leader changed before the next segment ended, and too few disks are given
 
 The first rule at first replaced the plain one, that a disk's own commit index covers every earlier entry in its log. That lost the earlier terms' reports of disks that had been cut since, as `released/unfinished_restore_in_place.py` showed. Both are now used.
 
-The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it. Its case `two` needs the first rule.
+The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it. Its case `two` needs the first rule. It failed once in 17 runs, on a busy machine, and we did not learn why: either a leader changed, or the report had been acknowledged by the other three servers. It now checks for the latter.

@@ -92,7 +92,7 @@ Their disks would also have to boot and talk first, which is bug 343. So it says
 
 A forgotten snapshot can still be started beside the new group. It cannot join or stop that, but it can serve vehicles that have yet to meet the new group, so the guide has its routes withdrawn.
 
-The product's source hardly shrank. The commands lost about 1,900 lines and gained as many, most of them to read disks. The servers then lost about 400. The guide went from 4,440 words to under 1,500.
+The product's source hardly shrank. The commands lost about 1,900 lines and gained as many, most of them to read disks. Taking the servers' half out then saved 122 more, net, by `scripts/count-lines`. The guide went from 4,440 words to under 1,500.
 
 ## Harms that only words still guard
 

@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from erasure_rig import query, secrets, send
+from erasure_rig import files_with, query, secrets, send
 from group import verdict
 from restore_rig import Fleet
 
@@ -34,8 +34,14 @@ def lose_and_restore():
     group.start(*group.copied)
     group.await_health()
     disks = [f"{group.root}/copy{it}" for it in group.copied[: 2 if "two" in sys.argv else 5]]
+    if "two" in sys.argv:
+        # An ack needs only three servers, which may have been the others.
+        absent = [van for van in vans if not files_with(copied[van][-1:], *disks)]
+        print("neither snapshot has the last report of", absent)
+        for van in absent:
+            copied[van].pop()
     group.must_restore(disks=disks + [group.data(5)] * ("control" not in sys.argv))
-    short = [van for van in vans if query(group, van, "--skip-lost")[:6] != copied[van]]
+    short = [van for van in vans if query(group, van, "--skip-lost")[: len(copied[van])] != copied[van]]
     group.close()
     return short
 
