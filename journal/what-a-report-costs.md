@@ -109,6 +109,85 @@ So **none of the last four is shown to gain anything.** Our attempts to time the
 | That 16.7 ms would pay at `fleet.toml`'s rate | Frames fell only from 0.041 to 0.037 a report, and the p99 rose. 12.5 ms may be the better trade, and was not timed with the new rules |
 | Receive with GRO behind a router | It might save 0.7 µs, but the router pads datagrams to one size only on loopback. So only a benchmark would gain |
 | Our own AES-GCM-SIV, several packets at once | It might save 0.5 µs, but would be our own code for secrets |
-| A profile-guided build, and fat LTO | Their builds ran out of time, so neither was measured. [The patch](what-a-report-costs.patch) has a script, which has never been seen to finish |
+| A profile-guided build, and fat LTO | Their builds ran out of time, so neither was measured. The third attempt has both |
 
 Bytes between sites were not worked on, and nor were the commands that users call.
+
+## A third attempt
+
+**It found no large item, and saved about 0.3 µs in flushes, which whole runs are too noisy to show.** The aims for CPU stay missed. `triple.toml` has not got worse.
+
+### Where a report's CPU goes
+
+These are shares of the servers' samples at `93c92401`, on a busy Intel machine with no cycle counters. *Dense* is six servers that were offered 150,000 reports a second, on a disk. They were
+short of cores, so their batches were larger than usual. The `share.toml` profile ended before any flush.
+
+| % of the servers' CPU | Dense, of 12.6 µs | `share.toml`, of 31.8 µs | Idle |
+|---|---|---|---|
+| Receiving datagrams, in the kernel | 6 | 4 | 1 |
+| Opening them | 8 | 4 | |
+| Admitting them | 4 | 3 | |
+| Peers' frames and the turn's end: judging, Raft, numbering, indexing, ticks | 22 | 32 | 44 |
+| TLS and TCP | 10 | 16 | 23 |
+| Sealing and sending replies | 4 | 4 | 2 |
+| The log | 8 | 18 | 2 |
+| Flushes: hashing | 6 | | |
+| Flushes: merging, Parquet, parity, writing | 21 | | |
+| Checkpoints | 3 | | |
+| Sleeping and waking | 1 | 5 | 10 |
+| The rest | 7 | 14 | 18 |
+
+In the dense profile, copies were 11% in all, in some twenty places. Outside flushes and copies, no function had 3%. No function of an idle server had 4%.
+
+### Flushes
+
+A small program merged and hashed flushes of 259,000 reports from cold memory, and copied out a third of them. Each figure is the median of 24 flushes, in ns of CPU a report on one replica.
+The builds ran in turn on a busy machine, three times in each of two sittings. Each row includes those above it.
+
+| | 4,000 sessions | 250,000 sessions |
+|---|---|---|
+| Before | 349, 324, 332 | 370, 391, 357 |
+| Records are prefetched again before they are encoded and hashed | 310, 294, 319 | 349, 312, 323 |
+| The parser is inlined | 324, 302, 341 | 329, 310, 319 |
+| A slice is dealt into spans before it is sorted | 309, 276, 286 | 323, 328, 299 |
+| The second sitting: before | 348, 308, 355 | 321, 327, 336 |
+| With those three | 270, 303, 279 | 290, 316, 314 |
+| All the hash's lanes are padded at once | 314, 291, 271 | 273, 304, 292 |
+| A prefetch is always of three lines | 248, 253, 281 | 265, 290, 274 |
+
+Together they save 16 to 27%, or 0.25 to 0.45 µs a report on five replicas. Inlining shows no gain by itself, and the padding's is within the noise. A snapshot is also transposed eight rows at a time now,
+which left its share of the profile at 1.25%.
+
+**A wrong guess:** two loads held 3% of all samples, so we expected prefetching to save that and more. It cleared most of both, and flushes' share of a profile did not fall.
+
+### `triple.toml` runs out of the machine
+
+It was cut to 10 s and an audit of 0.002, and ran alternately on a tmpfs of a 32-core AMD EPYC VM, with the newer driver for both. Every run passed its checks. A star marks a run whose cores waited over a minute in all for the host.
+
+| | p99, ms | CPU a report, µs |
+|---|---|---|
+| `470dfff1` | 6,947 \*, 5,452, 7,168 \* | 19.1, 16.7, 14.3 |
+| `93c92401` | 6,210, 152, 259 \* | 15.3, 12.2, 11.8 |
+| The same rate from a quarter as many vehicles: `470dfff1` | 2,691, 7,668 \*, 1,828 | 14.8, 14.7, 14.4 |
+| With the cheaper flushes | 145, 7,889 \*, 126 | 11.5, 14.4, 11.0 |
+
+In the second row the driver took 8.7 to 10.5 cores, the router 3.7 to 4.3, and the servers 14 to 16.5. Wherever under 2% of the machine was idle the p99 was seconds, and with 11% and 16% idle it was 152 and 259 ms.
+So the aim of 60 ms is **missed**, and one machine of this size cannot say what the servers alone would do.
+
+### A vehicle's outbox
+
+The worst gap in what users call was here. `send` made 360,000 reads of its file for 127 lines, and 669,000 for 5,760. Reads took over half of its CPU.
+
+| Cause | Cure |
+|---|---|
+| A new outbox scans its flash again before its first write, and did so in 343,000 short reads | A file is read by sectors until that write |
+| Each ack moved the cursor to the front, so the next report was found by walking past all those in flight | The cursor stays. With 100 in flight, 200 acks had taken 67,752 reads, against 3,368 with two. A test now holds it to twice that. The C library has the same code |
+
+### Not built
+
+| Option | Why not |
+|---|---|
+| A profile-guided build | The training works, but `rustc` 1.95.0 then dies of SIGSEGV in LLVM's `AsmPrinter`, as it makes the final program. It did so on two machines. [The patch](what-a-report-costs.patch) has the script |
+| Feed far followers lazily | The whole log is 18% of `share.toml`, and this would spare two replicas of five a third of their writes |
+| 90 batches a second at `fleet.toml`'s rate | It should take 5 ms off the p99, but adds CPU and bytes, whose aims are missed by more |
+| Fewer bytes between sites | `paired` sends three copies of a 128-byte record, which is 384 bytes before any header, ack or heartbeat. 410 would need a relay inside a site |
