@@ -43,10 +43,32 @@ own its commands. Two things are already certain to happen: its packets reach it
 | `testing/models/protocol/commands.vp` | The signatures, with every server in an attacker's hands |
 | `firmware/check`, `examples/python/check` | The tracker in QEMU through resets, and a second implementation of the specification |
 
+## A million at once
+
+`whole_fleet.py 1000000 50000` runs six servers with 12 shards on one 32-core machine, with a release build of 93c92401 and a real disk. Another 50,000 vehicles report each second.
+The machine had other work, so its load average is given. These are all the runs that ended.
+
+| Load | Queued in | Worst second's p99, before and meanwhile | CPU a report, before and with a million pending |
+|---|---|---|---|
+| 30 to 60 | 25.5 s | 109 ms, 112 ms | 18.7 µs, 23.3 µs |
+| 35 to 80 | 44.4 s | 111 ms, 138 ms | 18.2 µs, 24.0 µs |
+| 90 to over 170 | 95.6 s | 274 ms, 6,980 ms | 18.8 µs, 25.1 µs |
+
+The last misses both goals. Its driver lagged by a second, and its router dropped 121,000 datagrams. One more was stopped at a load of 200, when p99 was 1.5 s before any command.
+An earlier figure of 71 s was a debug build's, so the wrong guess was that signatures needed a faster check.
+
+**An empty mailbox** costs one comparison a packet while its shard has no command pending. Of 13,468 samples of the servers before any command, none was in a function of the mailboxes. That cannot see the comparison, which is inlined.
+
+**Pending commands are not free.** With every shard 70% full, reports cost a quarter to a third more. A profile gave about 8% to encoding the mailboxes in checkpoints, 3% to the lookup for each packet, and 1% to the sweep.
+Signatures were encoded a byte at a time, and no longer are. That gain was not measured.
+
+## The drill's commands
+
+`smoke`, `trap`, `disks`, `keys` and `churn` each passed at their first run, and so did `gray` and `wan-promises-in-a-collapse` with `[commands]` added. A small copy of `upgrade` failed twice, both times by the driver's fault.
+It first sent in one burst all that had fallen due before the upgrade was finalised, and was still sending when the drain ended. It then read 150 mailboxes one at a time, and reached only 134. It passed once both were mended.
+
 ## Not done
 
-- The goal of a million queued in a minute is not shown. `whole_fleet.py` took 71 s with a debug build, on a machine that had four times more work than cores.
-  Reports' p99 went from 60 to 85 ms, but only 100 vehicles were reporting. Each command costs one signature and one check of it.
 - In the drill, only vehicles of their own take commands, and events that name vehicles do not touch those. An inbox for each of the fleet's would triple the driver's memory.
 - Each checkpoint encodes all of its shard's mailboxes again, which is why they are held to 32 MiB.
 - Vehicles do not learn of a sender's revocation. Only servers enforce it.

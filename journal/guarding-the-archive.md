@@ -46,11 +46,19 @@ An erasure must still destroy. A purge whose key is refused now waits, with the 
 | Have the root sign each erasure | Erasures are routine, so the root key would never be offline |
 | Refuse `upgrade --finalise` for a store that is unprotected | It would hold back every other fix. `archive set` of the present store warns |
 
+## How it was checked
+
+The simulated operator signs mandates as the commands do, so every storm with an archive or retention uses them. With `keep_to_the_mandate` turned off, the three thieves of `simulation/tests/mandates.rs` each lose reports.
+The reproductions of bugs 662 to 664 were broken before their fixes. The simulated store has no versions, so only real processes check those.
+
+Against SeaweedFS, the probe refused a bucket without versioning, refused one whose key could delete versions, and took that one once a policy denied it. Amazon's own S3 and a real lifecycle rule were not tried, and nor was a restore from a bucket's earlier versions.
+
 ## What a thief can still do
 
 - Pause the archive or turn it off. History then stays where it is, and `archive set` undoes that.
 - Destroy reports that have not been archived, by an erasure or a false log entry. Archived ones can be put back until the lifecycle rule takes them, so a theft must be noticed within those days.
 - As a shard's leader, name false versions of that shard's objects to an `erase --now`. So that key must not be used while a theft is suspected.
+- Shorten retention again to the mandate's age, if it was raised without the root key. `retain` says so.
 - Give a site another region, so that its history goes to another of the operator's own stores.
 - Whatever else its key may do to the bucket, such as change the lifecycle rule. A probe of that would do the harm, so none is made. Nor is the probe repeated unless `archive set` is.
 
