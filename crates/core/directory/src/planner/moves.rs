@@ -85,7 +85,11 @@ impl Planner<'_> {
                 .is_none_or(|space| !space.is_crowded())
                 .then_some(())?;
             // The stand-in is the worst placed of them, or else the one that has the least of the history.
-            let slots = (0..REPLICAS).filter(|&slot| self.is_better(log, place, slot, back));
+            let slots = (0..REPLICAS).filter(|&slot| {
+                // A newcomer may have taken its place in its own site.
+                let target = self.replacing(place, slot, back).target;
+                self.layout.is_spread(&target) && self.is_better(log, place, slot, back)
+            });
             let slot = slots.max_by_key(|&slot| {
                 let id = place.target[slot];
                 (

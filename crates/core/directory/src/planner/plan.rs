@@ -70,6 +70,11 @@ impl Layout {
             _ = self.begin_planned_split(parent, children, plan.series);
         }
         for (log, Place { home, target }) in plan.moves {
+            // A draft that had it could never be proposed, so one mistake would stop every later change.
+            if !self.is_spread(&target) {
+                debug_assert!(false, "{log} was planned onto {target:?}");
+                continue;
+            }
             let placement = self.placement_mut(log).expect("it was listed");
             placement.home = home;
             placement.set_target(target);

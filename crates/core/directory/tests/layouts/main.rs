@@ -288,6 +288,27 @@ fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
     );
 }
 
+/// Bug 710.
+#[test]
+fn a_server_that_is_leaving_is_not_taken_back_as_its_sites_third_voter() {
+    use wrenfield_directory::Spread::*;
+    for spread in [Wide, Quick, Paired, Nearest] {
+        let mut layout = found(&[1, 3, 2]).unwrap();
+        layout.spread = spread;
+        for (site, zone) in layout.sites.values_mut().zip(["west", "east", "east"]) {
+            site.zone = Some(zone.parse().unwrap());
+        }
+        let holders = everyone(&layout);
+        for shard in layout.shards.values_mut() {
+            shard.placement.holders = holders.clone();
+        }
+
+        layout.plan(&all_present(&layout));
+
+        assert_any_majority_is_three_servers_in_two_sites(&layout);
+    }
+}
+
 #[test]
 fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
     let mut layout = found(&[1; 8]).unwrap();
