@@ -15,7 +15,7 @@ sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2]
 
 from group import verdict
 
-MODULES = "lasting operating protocol library failover store sink security features lying_server"
+MODULES = "lasting operating protocol library failover store sink security features lying_server stolen_admin"
 CHECKS = {
     name: check
     for module in MODULES.split()
