@@ -51,7 +51,7 @@ ACK_TIMEOUT_S = 15  # several of a vehicle's longest waits between tries
 BUSY_NAMED_AFTER_S, REFUSED_QUERIES_NAMED_AFTER_S = 3, 10
 STATUS_LAG_S = 3  # for a server's word to reach the one that is asked, and a refusal to reach us
 STILL_AFTER_S = 2  # since `status` is right to say `healthy` as soon as they end
-LONGEST_BUSY_S = 3
+SHORTEST_BUSY_S, FIRST_BUSY_S, LONGEST_BUSY_S = 0.2, 3, 40  # it grows by a third of the overload's length
 NORMAL_WAIT_S, NORMAL_SHARE = 1, 0.9  # not all, since the attacker withholds packets and vehicles reboot
 SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 29, 32
 
@@ -262,13 +262,15 @@ class Checker:
                 saved[answer.session].append(answer.at)
         for revoked in self.record[Revoked]:
             made.pop(revoked.session, None)
+        ended = max((event.at for event in self.record[Sent]), default=inf)
         for verdict in self.record[Verdict]:
             if verdict.condition == "healthy" and verdict.routes_are_right:
                 for session, times in made.items():
                     if (offered := first_from(times, verdict.at)) < inf:
                         due = offered + ACK_TIMEOUT_S
                         acked = first_from(saved[session], offered)
-                        if self.is_binding(verdict.began, min(acked, due)):
+                        is_decided = acked < inf or due < ended
+                        if is_decided and self.is_binding(verdict.began, min(acked, due)):
                             yield acked <= due, (f"session {session:016x} got no ack after", verdict)
 
     def queries_while_healthy(self):
@@ -279,13 +281,54 @@ class Checker:
 
     def times_to_retry(self):
         """Every Busy and every 503 says when to try again."""
-        for answer in self.record[Answered]:
-            if answer.ack.outcome == Outcome.BUSY:
-                longest_s = LONGEST_BUSY_S if answer.ack.says_overloaded() else inf
-                yield 0 < answer.ack.retry_s <= longest_s, ("no time to retry, or too long a one", answer)
+        refusals = [answer for answer in self.record[Answered] if answer.ack.outcome == Outcome.BUSY]
+        for answer in refusals:
+            longest_s = min(LONGEST_BUSY_S, FIRST_BUSY_S + (answer.at - self.sending_of(refusals[0]).at) / 3)
+            yield answer.ack.retry_s <= longest_s or not answer.ack.says_overloaded(), ("too long", answer)
+            yield answer.ack.retry_s > 0 or self.needs_no_wait(answer), ("no time to retry", answer)
         for refused in self.record[Refused]:
             is_exact = refused.overloaded is None or refused.overloaded.get("retry_after_ms", 0) > 0
             yield is_exact and (refused.retry_after or "").isdigit(), ("no time to retry", refused)
+
+    def sending_of(self, answer):
+        return self.copies[answer.ticket, answer.ack.answers.number][0]
+
+    def needs_no_wait(self, answer):
+        """A packet that is behind another goes by that one's answer. Any other must have waited already."""
+        packet = self.sending_of(answer)
+        place = packet.session, packet.first
+        is_behind = packet.first > 0 and self.first_reached.get(place, inf) > packet.at
+        has_waited = answer.at - self.first_sent.get(place, packet.at) >= SHORTEST_BUSY_S
+        return answer.ack.says_overloaded() and (is_behind or has_waited or self.was_owed_an_answer(answer))
+
+    def was_owed_an_answer(self, answer):
+        """To a recent packet of that session, by that server. Another server may have saved its reports."""
+        packet = self.sending_of(answer)
+        return any(
+            packet.at - ACK_TIMEOUT_S < it.at < packet.at
+            and self.answered_at.get((it.ticket, it.number, answer.by), inf) > packet.at
+            for it in self.record[Sent]
+            if it.session == packet.session and answer.by in it.to
+        )
+
+    @cached_property
+    def answered_at(self):
+        return {(it.ticket, it.ack.answers.number, it.by): it.at for it in self.record[Answered]}
+
+    @cached_property
+    def first_sent(self):
+        packets = reversed(self.record[Sent])
+        return {(p.session, seq): p.at for p in packets for seq, _ in enumerate(p.reports, p.first)}
+
+    @cached_property
+    def first_reached(self):
+        """When each vehicle first heard that its session had so many reports."""
+        times, counts = {}, defaultdict(int)
+        for answer in self.positions_ever:
+            while counts[answer.session] < answer.ack.position.next:
+                counts[answer.session] += 1
+                times[answer.session, counts[answer.session]] = answer.at
+        return times
 
     def overload_is_named(self):
         """`status` is not `healthy` while one server has been refusing work in every second for long."""

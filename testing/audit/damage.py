@@ -96,6 +96,11 @@ def voters(group):
     return {voter for log in [status["control"], *status["shards"]] for voter in log["voters"]}
 
 
+def have_moves_ended(stage):
+    replicas = [it for answer in stage.ask_each("/v1/replicas") for it in answer["replicas"]]
+    return replicas and not any(it["others"] for it in replicas)
+
+
 def revived(found, dice):
     """One present voter is damaged, and meets only four former ones."""
     among_the_initial_voters(found, dice, survivor_stays=True)
@@ -125,6 +130,8 @@ def among_the_initial_voters(found, dice, survivor_stays):
             group.forget(server)
             group.add(server.site)
         wait_until("the dead to be replaced", lambda: not voters(group) & {server.id for server in servers})
+        # Until a move has ended the dead are still outgoing voters, and one more loss would be a third.
+        wait_until("the moves to end", lambda: have_moves_ended(stage))
 
     replace(*dead)
     if not survivor_stays:

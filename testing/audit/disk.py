@@ -6,7 +6,7 @@ import shutil
 import struct
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from harms import written
 
@@ -34,7 +34,8 @@ class Disk:
     def lose_power(self):
         """Drops whatever was not synced. The server must already be frozen."""
         self._insist_on_our_own_mount()
-        self._canary.write_text("never synced")
+        with suppress(OSError) if self._filler.exists() else nullcontext():  # there may be no room for it
+            self._canary.write_text("never synced")
         handle = os.open(self._mount_point, os.O_RDONLY)
         try:
             fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NOLOGFLUSH))

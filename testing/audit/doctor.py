@@ -180,7 +180,8 @@ def healthy_is_said_during_a_stall(record):
 
 def acks_stop_after_healthy(record):
     session = a_history(record).session
-    made = last(m for m in record[Made] if m.session == session)
+    ended = last(record[Sent]).at
+    made = last(m for m in record[Made] if m.session == session and m.at < ended - ACK_TIMEOUT_S)
     verdict = last(v for v in record[Verdict] if v.condition == "healthy" and v.at < made.at)
     if not verdict.routes_are_right:
         raise NothingToAlter
@@ -252,7 +253,8 @@ def an_ack_is_longer(record):
 
 
 def a_busy_gives_no_time(record):
-    answer = last(answer for answer in record[Answered] if answer.ack.says_overloaded())
+    checker = Checker(record)
+    answer = last(a for a in record[Answered] if a.ack.says_overloaded() and not checker.needs_no_wait(a))
     return record.replacing(answer, answer._replace(ack=replace(answer.ack, retry_s=0)))
 
 

@@ -41,13 +41,16 @@ class Stage(Watch):
         )
         return lake
 
+    def ask_each(self, path):
+        running = [server for server in self.group.servers if server.process and not server.frozen_at]
+        answers = [Connection(s.host, self.reader_tls).call("GET", path) for s in running]
+        return [json.loads(body) for status, body in answers if status == 200]
+
     def directory(self):
         """As the server has it that has heard most."""
 
         def newest():
-            running = [server for server in self.group.servers if server.process and not server.frozen_at]
-            answers = [Connection(s.host, self.reader_tls).call("GET", "/v1/directory") for s in running]
-            directories = [json.loads(body) for status, body in answers if status == 200]
+            directories = self.ask_each("/v1/directory")
             return max(directories, key=lambda directory: directory["version"], default=None)
 
         return wait_until("a directory", newest)

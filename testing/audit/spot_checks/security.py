@@ -52,6 +52,7 @@ def every_command_is_safe_to_repeat():
         summary = ask(group, f"sessions/{session}")[1]
         return shards, summary, len(ask(group, f"sessions/{session}/reports")[1]["reports"])
 
+    group.must("retain", "12h", "--yes")  # An admin may then set any longer age.
     for method, path, body in (
         ("POST", "rekey", {"id": 7}),
         ("POST", "compact", {"id": 7}),

@@ -99,5 +99,5 @@ def nothing_that_an_admin_can_call_destroys_the_archive():
     group.kill(*group.servers)
     (copied := VersionedBucket()).denied = {"DELETE"}
     copied.objects.update(before)
-    group.must_restore("--from", copied.url, disks=[])
+    group.must_restore("--from", copied.url, "--trust-clock", disks=[])
     assert saved(group) == reports

@@ -43,6 +43,7 @@ class Command:
         self.expires = signed["content"]["expires_ms"] / 1000
         self.calls = defaultdict(list)  # by verb: when each began, and when it was answered
         self.of = defaultdict(list)  # the vehicle's events
+        self.pending_at = [signed["t1"]]  # times before which it had not ended
         self.known = []  # each state that it surely reached, and by when
 
     def first(self):
@@ -84,6 +85,7 @@ class CommandJudge:
     def learn(self, e):
         def know(command, state):
             if command:
+                command.pending_at += [e["t0"]] if state in ("queued", "held", "offered") else []
                 command.known.append((e["t1"], state))
                 self.news.append((e["t1"], command))
 
@@ -142,7 +144,10 @@ class CommandJudge:
         )
 
     def may_be_forgotten(self, command, e):
-        return len(self.others(command.v, e, command.signed_at, but=command)) >= KEPT
+        """A mailbox keeps those that ended last. An erasure, or a restore's loss, can change that order."""
+        pending_at = max(it for it in command.pending_at if it < e["t1"])
+        pending_at = -NEVER if self.h(e) or self.may_be_erased(command, e) else pending_at
+        return len(self.others(command.v, e, pending_at, but=command)) >= KEPT
 
     def may_be_erased(self, command, e):
         return any(it["v"] == command.v and it["t1"] < e["t1"] for it in self.main.of["erasing"])
