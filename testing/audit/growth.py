@@ -93,7 +93,8 @@ def autosplit(found, dice):
         sleep(2)
         stage.recover()
         known = shards()
-        stage.take_on(bulk_senders=8, home="s1")  # so that there is a reason for another split
+        # A reason for another split. Spread evenly, they would raise the fair share as much as any shard's.
+        stage.take_on(bulk_senders=8, home="s1", suits=lambda it: it >> 48 == 0 and it % 4 == 3)
 
     is_settled = any(is_still() for _ in range(5))
     stage.tried("autosplit", is_settled, "under a steady load, shards stop splitting and moving")

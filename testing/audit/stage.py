@@ -60,9 +60,10 @@ class Stage(Watch):
         self.group.forget(server)
         server.kill()
 
-    def take_on(self, home, bulk_senders=0, hoarders=0):
+    def take_on(self, home, bulk_senders=0, hoarders=0, suits=lambda session: True):
         """Enrols more vehicles, and gives them once each has had acks."""
-        new_senders = [BulkSender(self.enroll(home), self.record, reboots=True) for _ in range(bulk_senders)]
+        suited = (it for it in iter(lambda: self.enroll(home), None) if suits(it.session))
+        new_senders = [BulkSender(next(suited), self.record, reboots=True) for _ in range(bulk_senders)]
         new_hoarders = [Hoarder(self.enroll(home), self.record) for _ in range(hoarders)]
         for sender in new_senders:
             sender.MAX_HELD = self.bulk_senders[0].MAX_HELD
