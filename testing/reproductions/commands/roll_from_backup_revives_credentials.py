@@ -1,5 +1,5 @@
 """After a backup of authority/ is made, an admin's credential is issued and revoked, and the reader's key
-is replaced. Then the root key is lost, and `root roll` is run on the backup, as docs/operating.md allows.
+is replaced. Then the root key is lost, and `root roll` is run on the backup, as docs/access.md allows.
 It exits 0 without asking. The revoked admin and the reader's old key work again, `credential list` does
 not show the admin, and `credential revoke` does not know it. With CURRENT=1 the folder is up to date, as a
 control."""

@@ -1,4 +1,4 @@
-"""The root key is lost, so `root roll` is run on a backup of authority/, as docs/operating.md allows. The
+"""The root key is lost, so `root roll` is run on a backup of authority/, as docs/access.md allows. The
 backup was made before an enroller was issued. The roll exits 0 without asking, and drops that enroller's
 record: every vehicle that it enrolled is refused from then on, though each is registered. `status` is
 healthy, and neither `register` nor `credential publish` brings them back.
