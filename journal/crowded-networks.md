@@ -52,3 +52,18 @@ Twins are still quicker on a fast link that loses 8%, where 5,000 reports must t
 
 A full uplink loses no acks, and that is what tells it from a lossy one. A link that loses heavily only on the way up gets the second row.
 A lower floor on the share of the queue helped the shortest queues, but failed that test of 10 s.
+
+## Against real servers
+
+This is `send` with random lines, through a relay to five servers of the dev profile.
+
+| kbit/s; round trip; queue; loss each way | Bytes | Time | Runs |
+|---|---|---|---|
+| 64; 300 ms; 2 s; none | 1.09 | 1.17 | 1 |
+| 32; 600 ms; 0.5 s; none | 1.12 | 1.19 | 1 |
+| 64; 300 ms; 2 s; 2% | 1.12 | 1.22 | 1 |
+| 300; 200 ms; 2 s; 2% | **1.31 to 1.48** | **1.54 to 1.82** | 6 |
+| The same, with [the patch](crowded-networks.patch) | 1.11 to 1.12 | 1.25 to 1.33 | 3 |
+
+**The rig was too kind,** because it has no gates. A real receiver refuses whatever waits for credit behind a packet that met a gap, and that Busy makes the vehicle go back.
+The patch stops that once the group is finalised, since the leader now keeps such packets. **It is not applied:** it has been through neither the storms nor the drills of backlogs.

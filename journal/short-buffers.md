@@ -42,5 +42,6 @@ No earlier build ran beside it.
 ## What is left
 
 - A backlog takes 1.6 times as long on a 5 ms buffer, since TCP cannot fill such a link.
-- A shortened `wan-rebuild` on that buffer stayed under 500 ms from 5 s after the crash, but only just, in its one run. No other short buffer or rate was tried.
+- A shortened `wan-rebuild` on that buffer stayed under 500 ms from 5 s after the crash, but only just, in its one run.
+- In single runs, others waited 334 ms with 200 Mbit/s and 1 ms, 268 ms with a downlink of 40 Mbit/s and 5 ms, and 532 ms with 5 ms and 2% of random loss too. **Tighter links still collapse:** [bug 681](bug-681-stripes-overflow-a-very-short-buffer.md).
 - A server is still put out of the routes as slow, up to twice in a run with loss.
