@@ -21,7 +21,7 @@ A figure is others' worst second from 5 s after the crash, in ms. The busiest li
 | And entries are paid for | 548; 638; 440, [on a quiet machine](short-buffers.md#on-a-quiet-machine) | 487 | |
 | And a shared rest | | | 460, and about 325 once the copies had the link |
 | And 20 ms for copies | | | 507 as the lead moved, and then about 205 |
-| And the lead waits |  | | 382; 468 |
+| And the lead waits | 468; 366; 479 | | 382; 468 |
 
 All but the quiet runs had the dev profile on a crowded machine. They are too few to show what the last three changes gain by themselves.
 In the runs of 460 and 382 the waits never fell, so the follower had probably not caught up within 30 s. Copies that begin behind a queue may take it for distance, and hold the log back. We did not trace that.
