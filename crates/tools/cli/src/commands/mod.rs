@@ -106,6 +106,11 @@ pub enum Command {
     Root(root::Root),
     Inspect(inspect::Inspect),
     Completions(completions::Completions),
+    #[command(hide = true, aliases = ["load", "check", "age"], disable_help_flag = true)]
+    Drill {
+        #[arg(allow_hyphen_values = true)]
+        _arguments: Vec<String>,
+    },
 }
 
 impl Command {
@@ -161,6 +166,10 @@ impl Command {
             Self::Upgrade(command) => command.run(paths),
             Self::UnsafeRecovery(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
+            Self::Drill { .. } => anyhow::bail!(
+                "`drill`, `load`, `check` and `age` are commands of `wrenfield-lab`, which takes the same arguments; \
+                 `cargo build --release` builds it"
+            ),
         }?;
         Ok(ExitCode::SUCCESS)
     }
