@@ -22,6 +22,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// In place of five minutes, in which nothing would happen.
 const REPLACE_AFTER: Duration = Duration::from_secs(10);
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let sites: usize = env::args()
         .nth(1)
@@ -48,6 +51,7 @@ fn main() {
     world.run_for(2 * SECOND);
     let until = world.now() + 5 * SECOND;
     phase(&mut world, "idle", |world| world.now() >= until);
+    weigh_backups(&mut world);
 
     (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
     world.run_until_acked(TIMEOUT);
@@ -81,7 +85,6 @@ fn main() {
     });
     (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
     world.run_until_acked(TIMEOUT);
-    weigh_backups(&mut world);
     println!("every vehicle's reports are acknowledged, and no promise was broken");
 }
 

@@ -32,6 +32,7 @@ mod readers;
 mod releases;
 mod restores;
 mod splits;
+mod stacks;
 mod stores;
 mod storm;
 mod streams;

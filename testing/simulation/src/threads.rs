@@ -12,14 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use corosensei::{Coroutine, CoroutineResult, Yielder, stack::DefaultStack};
+use corosensei::{Coroutine, CoroutineResult, Yielder};
 use directory::GroupVersion;
 use host::{Scheduler, WaitKey};
 
-use crate::world::FOUNDED;
-
-/// Only the pages that are touched take memory.
-const STACK_BYTES: usize = 1 << 20;
+use crate::{stacks::Stack, world::FOUNDED};
 
 /// Numbers a world's processes, on all its machines.
 pub(crate) type Pid = u32;
@@ -28,7 +25,7 @@ type Timer = (Duration, u64);
 
 struct Thread {
     pid: Pid,
-    coroutine: Coroutine<(), Wait, ()>,
+    coroutine: Coroutine<(), Wait, (), Stack>,
 }
 
 struct Blocked {
@@ -55,7 +52,7 @@ struct Queues {
     timers: BTreeSet<Timer>,
     /// The threads of each paused process that would otherwise be ready.
     paused: BTreeMap<Pid, Vec<Thread>>,
-    spare_stacks: Vec<DefaultStack>,
+    spare_stacks: Vec<Stack>,
 }
 
 thread_local! {
@@ -215,7 +212,7 @@ impl Scheduler for Threads {
         let stack = queues
             .spare_stacks
             .pop()
-            .unwrap_or_else(|| DefaultStack::new(STACK_BYTES).expect("there is memory"));
+            .unwrap_or_else(|| Stack::new(queues.ready.len() + queues.blocked.len()));
         let coroutine = Coroutine::with_stack(stack, move |yielder, ()| {
             YIELDER.set(Some(yielder.into()));
             let _running = Running;
