@@ -152,8 +152,11 @@ mod tests {
     fn a_layout_stays_while_a_backup_has_its_day_or_any_shard_may_yet_make_one() {
         let days_unused = |backups: &[(u64, u64)]| {
             let lake = tempfile::tempdir().unwrap();
-            let store =
-                Store::new(lake.path().to_str().unwrap(), &lake.path().join("keys")).unwrap();
+            let store = Store::new(
+                &format!("file://{}", lake.path().display()),
+                &lake.path().join("keys"),
+            )
+            .unwrap();
             let layout = |day| format!("{}/{day}-9c41-1", folder(1));
             (3..=8).for_each(|day| store.put(&layout(day), b"layout").unwrap());
             for &(shard, day) in backups {
