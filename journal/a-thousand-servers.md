@@ -68,3 +68,21 @@ By arithmetic, a round of backups writes 0.7 MB of layout in place of 1.7 GB.
 
 It also showed that each repeat of an operator's `split` made the control leader weigh every shard again, which was all of a profile's samples. A repeat now does nothing.
 Every server still decodes, checks, copies and saves each version whole, which is most of the simulation's time while shards split.
+
+## The rest of that run
+
+The same command ran again, in a development build, for 45 minutes of one core. It repeated the figures above to within about an eighth.
+
+| | Took | Versions | Median server receives, kB a second | Control leader sends |
+|---|---|---|---|---|
+| A dead site's replacement, with its 10 s of waiting | 14.25 s | 8 | 28.7, against 27.0 when idle | 1,038 |
+
+The simulation itself then ran out of mappings for its threads' stacks, as 5,000 leaders all turned to the store. Stacks beyond the first 20,000 now come from the heap, and the backups come earlier in the run.
+**The round of backups has still not been seen to end at this size.**
+
+**Unused layouts are now deleted.** Only the backups of one day of group time share a layout, and a backup's name shows its day. A day's layouts go once it has no backup, and every shard's latest is over a day later.
+So one listing decides, and no new backup can name what is being deleted. To read every backup for the hash that it names would take 5,000 large reads, and would still race with one on its way.
+A unit test holds the rule. No simulation lasts for the two days that it takes to apply.
+
+**A split still copies every session while reports wait.** The cure is to copy before the close, and then only what changed. But [the model](the-model-of-splits.md) lets a child import only from a parent that has closed,
+and the rules for recoveries were checked on that footing, so the model must change first. It was not built.
