@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use directory::SiteId;
 use wrenfield_simulation::{Fault, Shape, SlowNet, World};
 
 const fn seconds(seconds: u64) -> Duration {
@@ -100,8 +101,7 @@ fn late_frames_make_few_more_frames_and_move_little() {
 
 /// Every uplink is too narrow for 3 s, and is then a quarter wider than any server had needed.
 #[test]
-#[should_panic(expected = "servers are still out")]
-fn known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough() {
+fn servers_come_back_to_narrow_links_that_are_wide_enough() {
     let mut world = after_a_flap(1);
     world.take_traffic();
     world.run_for(seconds(5));
@@ -129,5 +129,28 @@ fn known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough() {
             .filter(|&id| !world.is_healthy(id));
         assert_eq!(out.count(), 0, "servers are still out");
         world.run_for(ms(100));
+    }
+}
+
+/// Bug 107. Each page of the readers holds up its whole site, whose servers share no log and so time no common link.
+#[test]
+fn bursts_on_links_that_are_wide_enough_keep_nobody_out() {
+    for servers_a_site in [1, 2] {
+        let shape = Shape {
+            flush_bytes: 32 << 20,
+            seed_period: seconds(2),
+            ..Shape::calm(5, servers_a_site, 8)
+        };
+        let mut world = World::new(1, shape);
+        world.run_until_whole(seconds(20));
+        world.push_reports(3, 2000);
+        world.run_until_acked(seconds(20));
+        world.is_reporting = true;
+        (1..=5).for_each(|site| world.inflict(Fault::NarrowSite(SiteId(site), Some(170_000))));
+        // A server tells its site of bursts only once they have made it late.
+        world.run_for(seconds(60));
+
+        let during = work(&mut world);
+        assert_eq!(during.most_unhealthy, 0, "{servers_a_site}: {during:?}");
     }
 }

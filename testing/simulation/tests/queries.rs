@@ -298,9 +298,9 @@ fn answers_to_a_burst(count: usize) -> Vec<u64> {
         });
         Vec::from_iter(each_ms)
     };
-    // The first waits while the leader's credit finds out how wide the links are.
+    // In the first, the leader's credit has yet to find out how wide the links are.
     let [first, second] = [(); 2].map(&mut burst);
-    assert_eq!(first[..300].iter().sum::<u64>(), count as u64);
+    assert_eq!(first[..200].iter().sum::<u64>(), count as u64);
     second
 }
 

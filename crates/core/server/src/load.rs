@@ -12,11 +12,8 @@ pub(crate) struct Load {
     pub reports_applied: u64,
     /// By all its shards' replicas: how far the log that they share has moved on.
     pub bytes_applied: u64,
-    /// About how many of the bytes that it has sent to followers were on credit.
+    /// About how many of the bytes that it has sent were bulk.
     pub bulk_bytes: u64,
-    /// The pages that it has sent on credit, apart from those that were backed up and so count as bulk. A reader that keeps
-    /// up fills no link, and must not be an excuse for a slow server.
-    pub page_bytes: u64,
     /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
     pub saw_stop_and_wait_at: Option<Duration>,
 }

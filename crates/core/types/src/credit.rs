@@ -22,6 +22,8 @@ const GROWTH: f64 = 1.0 / 12.0;
 const BURSTS: usize = 3;
 /// Over a round trip they may come to this much of the limit, so that it is the limit which holds a flow back.
 const PACE: f64 = 1.25;
+/// See [`Credit::doubling`]. Only a path whose whole round trip is shorter than the target allows more than a doubling.
+const MAX_LEAP: f64 = 4.0;
 /// With no answer for this long, no fresh work shares the path.
 const ALONE_AFTER: Duration = Duration::from_millis(250);
 /// If no round trip has been near the base for half of this, either the path has changed or the queue has never emptied.
@@ -216,6 +218,14 @@ impl Credit {
         ((FIRST_MESSAGES * self.message) as f64 * times) as usize
     }
 
+    /// What it may go back to without having used it. A flow that may double needs no such help.
+    fn unproven_limit(&self) -> usize {
+        match self.may_double {
+            true => self.first_limit().min(self.limit),
+            false => self.first_limit(),
+        }
+    }
+
     fn end_round(&mut self, round: &Round, now: Duration) {
         let is_first = self.base == Duration::MAX;
         self.base = self.base.min(round.round_trip);
@@ -229,7 +239,8 @@ impl Credit {
             (self.near_base_at, self.rest) = (now, None);
         }
         // No bulk causes such lag for long, and this flow has as good as rested. So its path has probably changed.
-        let is_strange = round.most_spent <= self.first_limit() + self.message
+        let is_strange = !self.may_double
+            && round.most_spent <= self.first_limit() + self.message
             && round.round_trip > self.base + 3 * target.max(CATCHING_UP_LAG);
         let noticeable = self.target.max(varies_by(round.round_trip)) / 8;
         if let Some((least, rounds)) = &mut self.rest {
@@ -239,10 +250,15 @@ impl Credit {
             };
             *least = round.round_trip.min(*least);
             if *rounds == 0 {
-                (self.base, self.near_base_at, self.rest) = (*least, now, None);
+                // A flow that was idle rests alone, and would take the queue of others for distance.
+                let most = match self.may_double {
+                    true => 2 * self.base + self.target,
+                    false => *least,
+                };
+                (self.base, self.near_base_at, self.rest) = (most.min(*least), now, None);
                 // Whatever cut its credit, that was not a queue of its making.
                 if lag > 2 * target && round.reported_lag <= target {
-                    self.limit = self.limit.max(self.first_limit());
+                    self.limit = self.limit.max(self.unproven_limit());
                 }
             }
         } else if is_strange
@@ -256,7 +272,7 @@ impl Credit {
             // reported lag later still, so to go there at once would swing. It hurries only if the queue is long, or stays empty.
             let ratio = (self.base + target).div_duration_f64(self.base + lag);
             let factor = if self.may_double && ratio > 1.0 {
-                ratio.min(2.0)
+                ratio.min(MAX_LEAP)
             } else if ratio < 0.5 || lag.max(last_lag) <= target / 4 {
                 ratio.sqrt().clamp(0.5, 1.4)
             } else {
@@ -264,7 +280,8 @@ impl Credit {
             };
             let scaled = self.limit as f64 * factor;
             // Credit that has not been used has not been shown to be harmless.
-            let shown = ((self.bursts() + 1) * round.most_spent).max(self.first_limit());
+            let shown = factor.max((self.bursts() + 1) as f64) * round.most_spent as f64;
+            let shown = (shown as usize).max(self.unproven_limit());
             let growth = GROWTH * (self.limit as f64 * self.message as f64).sqrt();
             self.limit = ((scaled + growth) as usize).min(shown.max(self.limit / 8 * 7));
         }

@@ -7,7 +7,7 @@ use directory::SiteId;
 use rand::{Rng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{ACKED_WITHIN, Spell, Tally};
+use super::{ACKED_WITHIN, Spell, Tally, WHOLE_WITHIN};
 use crate::{Fault, World, event_queue::ms};
 
 const CALM_FOR: Duration = Duration::from_secs(10);
@@ -34,7 +34,7 @@ impl Spell<'_> {
     }
 }
 
-/// The group must be whole, and may not be afterwards: such links keep some servers out of the routes, which is bug 107.
+/// The group must be whole, and is again when this returns.
 pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
     // Lost frames and datagrams make waits of their own, which would hide those for bulk.
     (world.shape.frame_mishaps, world.shape.datagram_mishaps) = (0.0, 0.0);
@@ -50,8 +50,6 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
     };
     let (calm_wait, began) = (longest_since(world, calm_from), world.now());
 
-    // A backlog may begin to be refused just after a look, and `status` tells of that only 3 s later.
-    world.verdicts.stop_looking();
     for &site in sent.keys() {
         world.inflict(Fault::NarrowSite(site, Some(bytes_per_s as u32)));
     }
@@ -69,6 +67,10 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
         wait <= 2 * calm_wait + FRESH_WAIT,
         "fresh reports waited {wait:?} in a flood on links of {bytes_per_s} bytes a second, and {calm_wait:?} before it"
     );
+    world.run_until_whole(WHOLE_WITHIN);
+    for &site in sent.keys() {
+        world.inflict(Fault::NarrowSite(site, None));
+    }
     tally.floods += 1;
 }
 

@@ -105,6 +105,8 @@ pub(crate) enum Message {
         #[serde(serialize_with = "since_v2::variant")] Patch,
         Vec<SeriesSecret>,
     ),
+    /// To the servers of the sender's site, which may share its link: it has just sent this many bytes more than usual.
+    Burst(#[serde(serialize_with = "since_v2::variant")] u32),
 }
 
 /// A directory, as its difference from an earlier one.

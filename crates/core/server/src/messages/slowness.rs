@@ -21,6 +21,9 @@ pub(crate) struct LatencyProbe {
     /// It has lately been swamped, and wants no lead that another can keep.
     #[serde(default, with = "since_v2::hint")]
     pub declines_to_lead: bool,
+    /// How long this probe would wait behind bursts, on a link that could carry only the sender's usual output.
+    #[serde(default, with = "since_v2::hint")]
+    pub queue_ms: u16,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,6 +62,8 @@ impl RaftGroup {
             .map(|leader| (leader, self.replica.term()));
         if mem::replace(&mut known.working_leader, working) != working
             && let Some((leader, term)) = working
+            // Nobody holds batches for the control group, and every server would be told each time that its lease came back.
+            && (self.log != LogId::Control || mem::replace(&mut known.told_everyone_in, term) != term)
         {
             self.announce(leader, term, cx, rpc);
         }

@@ -189,15 +189,14 @@ impl Pages {
             let is_backed_up =
                 (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
             let sent = self.send_for(&mut flow, cx, &mut |message| send(to, message));
-            match is_backed_up {
-                true => load.bulk_bytes += sent as u64,
-                false => load.page_bytes += sent as u64,
+            // A reader that keeps up fills no link, and must not be an excuse for a slow server.
+            if is_backed_up {
+                load.bulk_bytes += sent as u64;
             }
             let oldest = flow.unreceipted.front().map(|it| it.at);
-            // Its reader has given up, and whatever answers at that address next may be on another path.
+            // Its reader has given up.
             if oldest.is_some_and(|at| now >= at + HistoryRead::MAX_TIME_LEFT) {
-                self.forget(flow);
-                continue;
+                self.give_up(&mut flow);
             } else if oldest.is_some() || flow.begun.is_some() || !flow.waiting.is_empty() {
                 self.active.insert(to);
             }
@@ -284,10 +283,12 @@ impl Pages {
         call_of(&page.message).inspect(|call| _ = self.calls.remove(call));
     }
 
-    fn forget(&mut self, flow: Flow) {
-        flow.waiting.iter().for_each(|it| self.drop_waiting(it));
-        let finished = flow.unreceipted.into_iter().flat_map(|it| it.finished);
-        for call in finished.chain(flow.begun.and_then(|it| it.call)) {
+    /// It keeps its credit. A new one would begin with a burst, and take the queue that it met for distance.
+    fn give_up(&mut self, flow: &mut Flow) {
+        flow.waiting.drain(..).for_each(|it| self.drop_waiting(&it));
+        (flow.credit).refund(flow.unreceipted.iter().map(|it| it.bytes).sum());
+        let finished = flow.unreceipted.drain(..).flat_map(|it| it.finished);
+        for call in finished.chain(flow.begun.take().and_then(|it| it.call)) {
             self.calls.remove(&call);
         }
     }

@@ -10,8 +10,7 @@
 
 use std::time::Duration;
 
-use super::rate::Rate;
-use crate::{Slowness, context::Context, load::Load};
+use crate::{Slowness, context::Context};
 
 /// It must be clear for this long before a trial. Each relapse doubles that, up to the limit.
 const MIN_WAIT: Duration = Duration::from_secs(5);
@@ -21,11 +20,6 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const TRIAL: Duration = Duration::from_secs(3);
 /// Each failed trial asks for this share of the last, in case the server was ejected at a peak.
 const NEXT_TRIAL_SHARE: f32 = 0.95;
-/// Its output is averaged over about this long. In its last seconds it may have had the shards of others to lead.
-const OUTPUT_WINDOW: Duration = Duration::from_secs(60);
-/// A frame's TLS, TCP and IP headers, and an ack with its UDP and IP headers.
-const FRAME_OVERHEAD_BYTES: u64 = 76;
-const ACK_BYTES: u64 = 79;
 
 /// What its neighbours say of a server.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,8 +35,6 @@ pub(super) struct Ejection {
     out: Option<Out>,
     /// When it last came back, and the wait that it had been given.
     returned: Option<(Duration, Duration)>,
-    /// What it sends while it is in service and on time, apart from bulk and pages.
-    bytes: Rate,
     /// All that it had sent by the last tick, with that tick's padding.
     padded_to: u64,
 }
@@ -52,6 +44,8 @@ struct Out {
     wait: Duration,
     clear_since: Duration,
     is_on_trial: bool,
+    /// How much of its usual output a trial asks for.
+    share: f32,
 }
 
 impl Ejection {
@@ -59,7 +53,6 @@ impl Ejection {
         Self {
             out: None,
             returned: None,
-            bytes: Rate::over(OUTPUT_WINDOW),
             padded_to: 0,
         }
     }
@@ -86,6 +79,7 @@ impl Ejection {
                     wait,
                     clear_since: now,
                     is_on_trial: false,
+                    share: 1.0,
                 });
             }
             (None, _) => {}
@@ -96,33 +90,32 @@ impl Ejection {
             (Some(out), Standing::Clear) => out.is_on_trial = now >= out.clear_since + out.wait,
             (Some(out), _) => {
                 out.clear_since = now;
-                if std::mem::take(&mut out.is_on_trial) {
-                    self.bytes.per_s *= NEXT_TRIAL_SHARE;
-                }
+                self.fail_any_trial(now);
             }
         }
     }
 
-    /// Returns how many bytes of padding to send.
-    pub fn tick(&mut self, load: &Load, is_lagging: bool, cx: &Context) -> usize {
-        let counters = &load.counters;
-        let total = counters.frame_bytes_sent
-            + FRAME_OVERHEAD_BYTES * counters.frames_sent
-            + ACK_BYTES * counters.acks;
-        let needed = total.saturating_sub(load.bulk_bytes + load.page_bytes);
-        match self.out.is_some() || is_lagging {
-            true => self.bytes.skip(needed, cx.now),
-            false => self.bytes.update(needed, cx.now),
+    pub fn fail_any_trial(&mut self, now: Duration) {
+        if let Some(out) = self.out.as_mut().filter(|it| it.is_on_trial) {
+            (out.clear_since, out.is_on_trial) = (now, false);
+            out.share *= NEXT_TRIAL_SHARE;
         }
-        let is_padding = !cx.congestion.is_severe()
-            && (self.out.as_ref())
-                .is_some_and(|out| out.is_on_trial && out.cause == Slowness::Network);
-        let due = match is_padding {
-            true => self.bytes.per_s * replication::TICK.as_secs_f32(),
-            false => 0.0,
+    }
+
+    /// Returns how many bytes of padding to send, given all that it has `sent`.
+    pub fn tick(&mut self, sent: u64, usual_per_s: f32, cx: &Context) -> usize {
+        let due = match &self.out {
+            Some(out)
+                if out.is_on_trial
+                    && out.cause == Slowness::Network
+                    && !cx.congestion.is_severe() =>
+            {
+                out.share * usual_per_s * replication::TICK.as_secs_f32()
+            }
+            _ => 0.0,
         };
-        let padding = (due as u64).saturating_sub(total.saturating_sub(self.padded_to));
-        self.padded_to = total + padding;
+        let padding = (due as u64).saturating_sub(sent.saturating_sub(self.padded_to));
+        self.padded_to = sent + padding;
         padding as usize
     }
 }

@@ -24,7 +24,7 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const FRESH_FOR: Duration = ms(250);
 
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
-const SERIOUS_LAG: Duration = ms(150);
+pub(super) const SERIOUS_LAG: Duration = ms(150);
 /// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
 pub(super) const OUTAGE: Duration = Duration::from_secs(1);
 /// A slow disk delays no commit at first, so there is time to be sure.
@@ -57,10 +57,18 @@ pub(super) struct Link {
     /// What the lags since then amount to, if they turn out to be unusual.
     pending: Duration,
     worst: Peak,
-    /// While a queue that congestion or a busy spell left may be draining: the least lag since, and when that was reached.
-    draining: Option<(Duration, Duration)>,
+    draining: Option<Draining>,
     round_trips: Evidence,
     disk: Evidence,
+}
+
+/// A queue that a burst, congestion or a busy spell has left. It is no evidence for as long as it keeps shrinking.
+#[derive(Clone, Copy)]
+struct Draining {
+    /// A lag beyond this has some other cause.
+    most: Duration,
+    /// The least lag since, and when that was reached.
+    least: (Duration, Duration),
 }
 
 /// The medians that a link is compared with.
@@ -159,6 +167,7 @@ impl Link {
             sees_only_lag,
             usual_lag_ms: usual_lag.as_millis().try_into().unwrap_or(u32::MAX),
             declines_to_lead: own.swamp.declines_to_lead(now),
+            queue_ms: own.queue.as_millis().try_into().unwrap_or(u16::MAX),
         }
     }
 
@@ -199,11 +208,8 @@ impl Link {
             .saturating_add(gap / DISTANCE_AGES_SLOWER_BY)
             .min(round_trip);
         let lag = round_trip - self.distance;
+        self.follow_queue(lag, ms(probe.queue_ms.into()), now);
         (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
-        self.draining = match self.draining.filter(|_| lag > MIN_LAG) {
-            Some((least, _)) if lag + MIN_LAG / 2 < least => Some((lag, now)),
-            other => other.filter(|&(_, at)| now < at + OUTAGE),
-        };
         if self.draining.is_some() {
             return;
         }
@@ -225,7 +231,30 @@ impl Link {
 
     /// Queues drain at different rates, so the last would stand out. But a link whose queue is shrinking is wide enough.
     pub fn let_drain(&mut self, now: Duration) {
-        self.draining = Some((Duration::MAX, now));
+        self.drain_from(Duration::MAX, now);
+    }
+
+    fn drain_from(&mut self, most: Duration, now: Duration) {
+        self.draining = Some(Draining {
+            most: self.draining.map_or(most, |it| it.most.max(most)),
+            least: (Duration::MAX, now),
+        });
+    }
+
+    /// `queue` is the lag that the neighbour's bursts explain.
+    fn follow_queue(&mut self, lag: Duration, queue: Duration, now: Duration) {
+        // A link that has been sound has the benefit of the doubt, since that figure is rough.
+        let explained = match self.last_lag <= SERIOUS_LAG {
+            true => self.last_lag.min(MIN_LAG) + 2 * queue,
+            false => queue,
+        };
+        if lag <= explained {
+            self.drain_from(lag + MIN_LAG, now);
+        }
+        if let Some(it) = (self.draining.as_mut()).filter(|it| lag + MIN_LAG / 2 < it.least.0) {
+            it.least = (lag, now);
+        }
+        (self.draining).take_if(|it| lag <= MIN_LAG || lag > it.most || now >= it.least.1 + OUTAGE);
     }
 
     /// Call it at least every tick. With nothing `usual` to go by, nothing counts against the neighbour.
@@ -274,12 +303,12 @@ impl Link {
         self.heard.is_some_and(|(probe, _)| probe.is_slow)
     }
 
-    /// If its last round trip was late, whether the neighbour had links of its own that were not.
-    pub fn late_while_others_are_prompt(&self, now: Duration) -> Option<bool> {
+    /// If its last round trip was late, whether by `beyond` this much, though the neighbour had links that were not.
+    pub fn late_while_others_are_prompt(&self, beyond: Duration, now: Duration) -> Option<bool> {
         let (probe, _) = self
             .heard
             .filter(|_| self.timed_at > self.prompt_at && self.is_heard(now))?;
-        Some(!probe.sees_only_lag)
+        Some(!probe.sees_only_lag && self.last_lag > beyond)
     }
 
     /// `None` unless it was lately.
@@ -300,6 +329,10 @@ impl Link {
 
     pub fn is_lagging(&self) -> bool {
         self.lag() > MIN_LAG
+    }
+
+    pub fn worst_lag(&self) -> Duration {
+        self.worst.get()
     }
 
     fn lag(&self) -> Duration {

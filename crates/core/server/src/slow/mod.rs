@@ -9,6 +9,7 @@
 //! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
 //! 4. The control group limits how many may be out at once (`control/slow_cap.rs`).
 //!
+//! Lag is no evidence if more [`output`] than usual explains it, nor while the queue from that drains.
 //! A server that is late only because it is busy stays in the routes, and hands what it leads to idle voters ([`swamp`]).
 //! The same round trips measure [`congestion`], which lengthens timeouts.
 //!
@@ -17,6 +18,7 @@
 mod disk;
 mod ejection;
 mod link;
+mod output;
 mod peak;
 mod rate;
 mod self_checks;
@@ -25,14 +27,16 @@ mod takeover;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{Layout, LogId, ServerId};
+use directory::{GroupVersion, Layout, LogId, ServerId};
 
 use ejection::{Ejection, Standing};
 
-use link::{Link, Usual};
+use link::{Link, OUTAGE, SERIOUS_LAG, Usual};
+use output::Output;
 use replication::{Replica, quorum::RecoveryState};
 use self_checks::SelfChecks;
 pub(crate) use takeover::Takeover;
+use types::BULK_LAG;
 
 use crate::{
     Slowness,
@@ -70,6 +74,9 @@ pub(crate) struct SlowServers {
     /// By who is suspected and by whom. Both are neighbours or this server, which bounds them.
     suspicions: BTreeMap<(ServerId, ServerId), (Suspicion, Duration)>,
     pub checks: SelfChecks,
+    output: Output,
+    /// The longest burst that it has told its site of since the last tick.
+    told_bytes: f32,
     ejection: Ejection,
     /// When a round trip to another site was last on time, as of the last tick.
     prompt_at: Duration,
@@ -84,6 +91,8 @@ pub(crate) struct SlowServers {
     ticked_at: Duration,
     /// Of most of its links, as of the last tick.
     usual_lag: Duration,
+    /// The most lag that bursts or congestion have explained since a round trip was last on time.
+    longest_queue: Duration,
 }
 
 impl SlowServers {
@@ -92,6 +101,8 @@ impl SlowServers {
             links: BTreeMap::new(),
             suspicions: BTreeMap::new(),
             checks: SelfChecks::new(),
+            output: Output::new(now),
+            told_bytes: 0.0,
             ejection: Ejection::new(),
             prompt_at: now,
             late_since: None,
@@ -100,6 +111,7 @@ impl SlowServers {
             compared_at: now,
             ticked_at: now,
             usual_lag: Duration::ZERO,
+            longest_queue: Duration::ZERO,
         }
     }
 
@@ -223,14 +235,28 @@ impl SlowServers {
         });
         let heard = self.links.values().filter(|link| link.is_heard(now));
         self.usual_lag = congestion::reached_by_most(heard.map(|link| (link.site, link.last_lag)));
+        let is_usual = self.ejection.cause().is_none() && !self.most_links_lag();
+        let [sent, bulk] =
+            [output::bytes_sent(load), load.bulk_bytes].map(|it| it + self.checks.copied_bytes);
+        self.output.tick(sent, bulk, is_usual, now);
+        self.told_bytes = 0.0;
+        self.check_output(cx, rpc, load);
         if cx.congestion.is_severe() {
             self.links.values_mut().for_each(|link| link.let_drain(now));
+            self.longest_queue = self.longest_queue.max(self.usual_lag);
         }
         self.check_for_choking(cx);
         self.judge_neighbours(replicas.clone(), cx, rpc);
         self.judge_self(cx);
 
-        let padding = self.ejection.tick(load, self.most_links_lag(), cx);
+        // Padding gives way as bulk does, and does not wait for neighbours to notice the queue that it has made.
+        if self.usual_lag > self.longest_queue + SERIOUS_LAG
+            && self.late_since.is_some()
+            && !self.checks.is_busy(now)
+        {
+            self.ejection.fail_any_trial(now);
+        }
+        let padding = self.ejection.tick(sent, self.output.usual.per_s, cx);
         let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
             heard().for_each(|(&to, _)| rpc.send(to, Message::Padding(vec![0; bytes].into())));
@@ -250,6 +276,42 @@ impl SlowServers {
         });
     }
 
+    /// Call it before any latency probe is sent, since that leaves behind all that is in this turn's frames.
+    fn check_output(&mut self, cx: &Context, rpc: &mut Rpc, load: &Load) {
+        let sent = output::bytes_sent(load) + self.checks.copied_bytes + rpc.unsent_bytes() as u64;
+        let [own, others] = self.output.queued(sent, cx.now);
+        // A loop that has stalled sends a burst afterwards, which is no excuse for the stall.
+        let stall = OUTAGE * self.checks.is_starved(cx.now).into();
+        self.checks.queue = self.output.time_for(own + others).saturating_sub(stall);
+        self.longest_queue = self.longest_queue.max(self.checks.queue);
+        if self.output.time_for(own - self.told_bytes) > SERIOUS_LAG {
+            self.told_bytes = own;
+            self.tell_of_a_burst(cx, rpc);
+        }
+    }
+
+    /// A site's servers may share a link, which this does not cross. If no link of ours has lagged, our bursts delay nobody.
+    fn tell_of_a_burst(&self, cx: &Context, rpc: &mut Rpc) {
+        let worst = self.links.values().map(|it| (it.site, it.worst_lag()));
+        if let Some(me) = cx.layout().members.get(&cx.me)
+            && cx.directory().group_version() >= GroupVersion::V2
+            && congestion::reached_by_most(worst) > BULK_LAG
+        {
+            let at_home = cx
+                .layout()
+                .servers()
+                .filter(|(id, it)| it.site == me.site && *id != cx.me);
+            at_home.for_each(|(to, _)| rpc.send(to, Message::Burst(self.told_bytes as u32)));
+        }
+    }
+
+    pub fn on_burst(&mut self, from: ServerId, bytes: u32, cx: &Context) {
+        let site_of = |id| cx.layout().members.get(&id).map(|it| it.site);
+        if site_of(from) == site_of(cx.me) {
+            self.output.on_anothers_burst(bytes);
+        }
+    }
+
     fn most_links_lag(&self) -> bool {
         self.usual_lag > congestion::MIN_LAG
     }
@@ -260,7 +322,9 @@ impl SlowServers {
         replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
         cx: &Context,
         rpc: &mut Rpc,
+        load: &Load,
     ) {
+        self.check_output(cx, rpc, load);
         // On a narrow link the queue grows faster than time passes, so a verdict does not wait for the tick.
         if self.links.values().any(Link::is_about_to_be_suspected) {
             self.judge_neighbours(replicas, cx, rpc);
@@ -357,8 +421,12 @@ impl SlowServers {
     fn check_for_choking(&mut self, cx: &Context) {
         let (now, site) = (cx.now, cx.layout().members.get(&cx.me).map(|me| me.site));
         let elsewhere = || self.links.values().filter(|link| Some(link.site) != site);
-        self.prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
-        let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(now));
+        let prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
+        if std::mem::replace(&mut self.prompt_at, prompt_at) != prompt_at {
+            self.longest_queue = self.checks.queue;
+        }
+        let beyond = self.longest_queue + SERIOUS_LAG;
+        let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(beyond, now));
         let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
         self.late_since.take_if(|since| *since < self.prompt_at);
         self.late_since = self.late_since.or(late().next().map(|_| now));

@@ -38,6 +38,8 @@ pub(crate) struct SelfChecks {
     bulk_sent: Rate,
     turn_due: Option<Duration>,
     starved_until: Duration,
+    /// The lag that its [output](super::output) explains.
+    pub(super) queue: Duration,
 }
 
 impl SelfChecks {
@@ -57,6 +59,7 @@ impl SelfChecks {
             bulk_sent,
             turn_due,
             starved_until,
+            queue: Duration::ZERO,
         }
     }
 

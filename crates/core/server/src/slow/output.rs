@@ -1,0 +1,74 @@
+//! What a server usually sends, and whether it or its site is now sending more.
+//!
+//! A link is slow only if it cannot carry the usual on time. Nobody knows its rate, but a server can work out the queue
+//! that it would have on a link just that wide. A lag that is no longer than that queue shows only that the link is full.
+
+use std::time::Duration;
+
+use replication::TICK;
+
+use super::rate::Rate;
+use crate::load::Load;
+
+/// So a greater load that its link has carried on time is soon no excuse.
+const USUAL_OVER: Duration = Duration::from_secs(10);
+/// A burst is forgotten over about this long, since a real link is wider, and has by then carried it.
+const FORGOTTEN_OVER: Duration = Duration::from_secs(1);
+/// A frame's TLS, TCP and IP headers, and an ack with its UDP and IP headers.
+const FRAME_OVERHEAD_BYTES: u64 = 76;
+const ACK_BYTES: u64 = 79;
+
+pub(super) struct Output {
+    /// While it is in service and on time, apart from bulk.
+    pub usual: Rate,
+    /// The bytes that would be queued as of the last tick: its own, and those of another server of its site.
+    queued: [f32; 2],
+    /// When that was, and all that it had sent by then.
+    ticked: (Duration, u64),
+}
+
+pub(super) fn bytes_sent(load: &Load) -> u64 {
+    let counters = &load.counters;
+    counters.frame_bytes_sent
+        + FRAME_OVERHEAD_BYTES * counters.frames_sent
+        + ACK_BYTES * counters.acks
+}
+
+impl Output {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            usual: Rate::over(USUAL_OVER),
+            queued: [0.0; 2],
+            ticked: (now, 0),
+        }
+    }
+
+    /// Takes all that it has `sent`, and how much of that was `bulk`.
+    pub fn tick(&mut self, sent: u64, bulk: u64, is_usual: bool, now: Duration) {
+        (self.queued, self.ticked) = (self.queued(sent, now), (now, sent));
+        match is_usual {
+            true => self.usual.update(sent.saturating_sub(bulk), now),
+            false => self.usual.skip(sent.saturating_sub(bulk), now),
+        }
+    }
+
+    /// Its own bytes and another's, once it has `sent` so many in all. A tick's usual output is no queue.
+    pub fn queued(&self, sent: u64, now: Duration) -> [f32; 2] {
+        let ((at, sent_then), [own, others]) = (self.ticked, self.queued);
+        let elapsed = (now - at).max(TICK);
+        let kept = 1.0 - elapsed.div_duration_f32(FORGOTTEN_OVER).min(1.0);
+        let carried = self.usual.per_s * elapsed.as_secs_f32();
+        let own = own * kept + sent.saturating_sub(sent_then) as f32 - carried;
+        [own.max(0.0), others * kept]
+    }
+
+    pub fn on_anothers_burst(&mut self, bytes: u32) {
+        self.queued[1] = self.queued[1].max(bytes as f32);
+    }
+
+    /// How long it usually takes to send so many bytes.
+    pub fn time_for(&self, bytes: f32) -> Duration {
+        let seconds = bytes / self.usual.per_s.max(1.0);
+        Duration::from_secs_f32(seconds.clamp(0.0, USUAL_OVER.as_secs_f32()))
+    }
+}
