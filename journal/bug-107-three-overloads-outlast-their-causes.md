@@ -5,6 +5,7 @@ Status: open. Found by the review of 7bb62ac.
 Hung reads of the archive are fixed, and so is the shard that did not split. Narrow uplinks and the surge are open. None loses a report or gives a wrong answer.
 [Bulk on credit](bulk-on-credit.md) and [sparing full links](a-full-link-is-not-slow.md) have since shrunk both, and replaced most of the code that this entry describes.
 Since [pacing](pacing-credit.md#a-surge-on-a-full-loop), other vehicles keep to their bounds in all 64 surges. Two of those are still slow to clear.
+[Bursts no longer keep servers out](bursts-are-not-slowness.md), so the test of narrow uplinks passes, with little margin. Only the surge still has a test that is expected to fail.
 
 We found a cure for most of each, and undid both, because they kept overloaded shards from splitting. With the scenario of `a_shard_that_is_deeply_overloaded_splits_by_itself`,
 1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both. [A second attempt](#the-second-attempt-at-both-cures) was not kept either.

@@ -1,11 +1,10 @@
 # Bug 590: fresh reports wait in some floods
 
-Status: open. Found by the storms. It costs time only.
+Status: fixed as far as it was traced. Found by the storms. It costs time only.
 
 Two storms in five end with a flood of backlogs, on links that have three to seven times what they need. Fresh reports may wait 2 s more than twice their longest wait before it.
-Of the 160 such seeds from 40 to 439, two miss that: seed 206 by 2.66 s against 2.39, and seed 221 by 3.51 s against 2.69.
+Of the 160 such seeds from 40 to 439, two missed that: seed 206 by 2.66 s against 2.39, and seed 221 by 3.51 s against 2.69.
 
-The cause has not been traced. On such links servers are still put out of the routes as slow, which is [bug 107](bug-107-three-overloads-outlast-their-causes.md), and an earlier build did that on seed 221.
-Both seeds passed just before pages were taken out of a returning server's padding, but any change deals the seeds anew, so that shows little.
+There were [two causes](bursts-are-not-slowness.md). Bursts had servers ejected as slow, one after another, and the credit of pages took its own queue for distance.
 
-The limit has not been changed. `.ci/run` expects exactly those two seeds to fail, and in that way. A change to the servers may move the failure to other seeds.
+The limit has not been changed, and `.ci/run` again expects every seed to pass. One of twelve floods that were chosen as hard, and run with no storm before them, still missed it by 15 ms.

@@ -51,6 +51,8 @@ up to four servers were still being ejected. We suspect bursts such as the direc
 
 Nor is `healthy` held to its promise of acks during a flood. In seed 311 a backlog was refused for 8 s, beginning 0.8 s before a look, and `status` takes 3 s to tell of refusals.
 
+Both checks have [since been put back](bursts-are-not-slowness.md).
+
 ## What is left
 
 - Uploads to the archive keep a fixed rate, and so does the cap on copies.
