@@ -43,6 +43,7 @@ fn queries_ride_out_a_failover_and_a_deposed_leader_answers_none() {
     (others.iter()).for_each(|id| world.inflict(Fault::Reset(leader, *id)));
 
     world.take_queries();
+    let asked = world.queries_under_way() + 20 * VEHICLES as u64;
     for _ in 0..20 {
         for vehicle in 0..VEHICLES {
             world.push_reports(vehicle, 1);
@@ -53,7 +54,7 @@ fn queries_ride_out_a_failover_and_a_deposed_leader_answers_none() {
     world.run_for(4 * SECOND);
 
     let queries = world.take_queries();
-    assert_eq!(queries.answered, 20 * VEHICLES as u64, "{queries:?}");
+    assert_eq!(queries.answered, asked, "{queries:?}");
 }
 
 #[test]
