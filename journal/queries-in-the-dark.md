@@ -35,18 +35,20 @@ Workloads have no fallbacks unless they ask, since a cut-off server's late answe
 
 ## What they gave
 
-Each row is one run of `reading-in-the-dark`, with 208,294 queries, on a machine whose load was 50 to 100. The first has a release build, and the others development builds. No change was timed by itself.
+Each figure is one run of `reading-in-the-dark`, with 208,294 queries, on a machine whose load was 50 to 140. The first has a release build, and the others development builds. No change was timed by itself.
 
 | | Refused | Unanswered | Bytes between servers, for each report |
 |---|---|---|---|
 | `84c3f9a6` | 3,401 | 1,371 | 776 |
 | Pages of 129, the factors, pages ahead, more slots, heartbeats | 576 | 1,397 | 564 |
 | Excerpts in place of short pages, and fallbacks | 2,055 | 0 | 523 |
+| All of the changes, two runs | 4,231; 1,421 | 0; 0 | 519; 521 |
 
 Every failure in those was in the first 5 s of the dark. So this workload shows the cost, and the cold start, but not the target's lasting refusals: its history is small enough for the cache to help.
 A run with all of the changes was spoiled: its driver fell seconds behind before the fault, and 20,889 queries failed then. In the dark, 30 did.
 
 ## What is left
 
+- **The first seconds of the dark still refuse queries,** and these runs do not show that to have improved. In the last one, every lookup that storage refused was shed from the leader's queue for workers, all within one second.
 - `reading-tenfold` and `reading-archive` have not been run at full size since.
 - When a segment is archived, its lookups go round every peer for the moment in which none has copied its indexes.
