@@ -31,10 +31,6 @@ fn last_three(world: &World, vehicle: usize) -> Request {
 #[test]
 fn queries_ride_out_a_failover_and_a_deposed_leader_answers_none() {
     let (mut world, leader) = whole(Shape::calm(5, 1, VEHICLES));
-    // The world's own reader may have a query under way, which would be counted with ours.
-    while world.calls_unanswered() > 0 {
-        world.run_for(MS);
-    }
     let others = Vec::from_iter(world.servers().into_iter().filter(|id| *id != leader));
     world.inflict(Fault::Partition {
         from: vec![leader],
