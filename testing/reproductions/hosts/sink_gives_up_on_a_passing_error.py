@@ -7,7 +7,6 @@ import os
 import shutil
 import signal
 import subprocess as sp
-import time
 
 import confluent_kafka
 
@@ -48,18 +47,7 @@ def await_words(*words):
     print(next((line for line in sink.stderr if any(it in line for it in words)), None))
 
 
-def await_every_lane():
-    """One that has never been ready rightly takes an unknown topic for a misspelt one. Each writes a mark first."""
-    consumer = confluent_kafka.Consumer({"bootstrap.servers": brokers, "group.id": "marks"})
-    for lane in consumer.list_topics("reports-cursors").topics["reports-cursors"].partitions:
-        partition = confluent_kafka.TopicPartition("reports-cursors", lane)
-        wait_for(f"lane {lane}", lambda it=partition: consumer.get_watermark_offsets(it)[1] > 0)
-    consumer.close()
-    time.sleep(3)  # It then reads up to that mark.
-
-
 deliver(0)
-await_every_lane()
 for broker in 1, 2, 3:
     kafka.rd_kafka_mock_broker_set_down(cluster, broker)
 await_words("trying again")

@@ -6,15 +6,19 @@ use std::{
     io::{self, BufRead, BufReader, Write},
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use api::{Cursor, FeedPage, feed::FeedReport};
 
 use crate::local::die_with_this_process;
 
 /// `EX_TEMPFAIL`, from sysexits.h.
 const TRY_AGAIN: i32 = 75;
+
+/// Whether any lane has been ready. All share their topics, so one that is unknown after that was not misspelt.
+static HAS_RUN: AtomicBool = AtomicBool::new(false);
 
 /// The helper has failed, and another may do better.
 #[derive(Debug)]
@@ -46,6 +50,8 @@ pub struct Helper {
 impl Helper {
     /// Takes over the lane. Gives its cursors too, unless it has never committed any.
     pub fn start(command: &mut Command) -> anyhow::Result<(Self, Option<Vec<Cursor>>)> {
+        let had_run = HAS_RUN.load(Ordering::Relaxed);
+        command.envs(had_run.then_some(("WRENFIELD_LANE_HAS_RUN", "1")));
         let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut helper = Self {
             process: process.with_context(|| format!("cannot run {:?}", command.get_program()))?,
@@ -55,6 +61,8 @@ impl Helper {
         let output = helper.process.stdout.take().expect("it is piped");
         BufReader::new(output).read_line(&mut line)?;
         let Some(line) = line.strip_suffix('\n') else {
+            let was_misinformed = !had_run && HAS_RUN.load(Ordering::Relaxed);
+            ensure!(!was_misinformed, TryAgain);
             return Err(helper.failure());
         };
         let saved = line.strip_prefix("ready ");
@@ -62,7 +70,7 @@ impl Helper {
             "" => None,
             saved => Some(parse(saved).context("cannot read the committed cursors")?),
         };
-        command.env("WRENFIELD_LANE_HAS_RUN", "1");
+        HAS_RUN.store(true, Ordering::Relaxed);
         Ok((helper, committed))
     }
 
