@@ -142,6 +142,25 @@ At `d0d0e9a7`, with that printing in it, and 16 drivers. All 618 million reports
 In each of those two spikes, a leader's host had taken over four of its eight cores, and its syncs took 90 ms. It gave up its lead after about 4 s.
 Of the failed queries, 92% were refused for want of room, nearly all while history had to be decoded. The rebuilt disk did not yet have all of its history when the run ended, 135 s later.
 
+### `target.toml` on worse machines
+
+**The question:** do the changes to decoded reads end those refusals? The servers were those of `0ca9cfe3`. A first try was void, since two starved drivers were not ready in time. Those two machines were replaced, and no server's was.
+
+All 618 million reports were acknowledged, and all 12 checks held in each sample. But server 8.1 lost five of its eight cores throughout, and its syncs took about 45 ms. Five others lost 2.5 to 3.9 cores in the first half minute.
+
+| | Aim | The median second's p99; the worst |
+|---|---|---|
+| Calm, in the first 40 s | 150 ms | **852 ms; 7.4 s** |
+| From 130 to 170 s, with 8.1 mostly out of the routes | | 141; 471 ms |
+| The backlog, which cleared in **382 s** | 90 s; 500 ms | 351 ms; **5.9 s** |
+| The reboots; the flap and the rekey | 1 s; 500 ms | **4.8 s; 4.3 s** at worst, after 8.1 came back at 236 s |
+| A disk is lost; it is rebuilt | 3 s; 1 s | 1.6 s; **1.8 s** at worst |
+| Two sites go dark; from 3 s later | 3 s; 1 s | **4.1 s**; 358 ms, and **6.3 s** at worst |
+| Queries: failed; p99 | 0.5%; 200 ms | **0.51%; 730 ms** |
+
+In one sample, refusals of queries fell from 19,402 to 2,866. The rest is mostly [bug 715](bug-715-one-starved-server-holds-up-others.md).
+The machines and the code both differ from the run before, so **this does not rule out a regression.**
+
 ### Two wrong readings of the earlier runs
 
 - **The 3.8 s was not the rebuild's.** Two starved servers of another site had left the routes. The third got all of their vehicles, and its network dropped 20,000 packets a second.
