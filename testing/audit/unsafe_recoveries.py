@@ -88,7 +88,7 @@ def lost_fresh(found, dice):
     faults.cut_off(lost[0])
     stage.expect_progress("with a server cut off")
     safe_until = time.monotonic()
-    faults.heal()
+    stage.recover()  # A voter that was marked away counts only once three others have saved its return.
     faults.cut_off(first, second)
     stage.rekey(fresh=True, through=lost[0])
     wait_until(

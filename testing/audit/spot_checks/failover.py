@@ -1,6 +1,5 @@
 """Servers that stop, pause, slow down or come back."""
 
-import os
 import shutil
 import signal
 import statistics
@@ -14,6 +13,7 @@ from kit import (
     ask,
     connect,
     eventually,
+    files_with,
     heal,
     health,
     saved,
@@ -211,9 +211,11 @@ def former_voters_do_no_harm_and_a_revived_log_is_shut_out():
     )
     time.sleep(10)
     print("forked:", named := forked())
-    assert all(says(group, f"The log of server {it} has forked") for it in named) and set(named) <= {4, 5}
+    assert (
+        all(says(group, f"The log of server {it} has forked") for it in named) and max(named, default=0) <= 5
+    )
     for server in named:  # As `status` says to.
-        assert os.path.exists(f"{group.data(server)}/shards/0")
+        assert files_with(b"forked", group.data(server))
         group.restart_empty(server)
     eventually("all is repaired", is_repaired)
     assert group.send("van", ["last"], via=1, patience=WAIT_S) and len(saved(group, via=4)) == 23

@@ -10,7 +10,7 @@ from rig import Rig
 from wire import Epoch, Extra, Outcome
 
 
-def packets_wait_for_their_turn_and_a_gap_saves_nothing():
+def packets_wait_for_their_turn_and_a_gap_saves_nothing_yet():
     """P52, P58"""
     group = with_a_van()
     probe = Probe(group).connect()
@@ -18,7 +18,12 @@ def packets_wait_for_their_turn_and_a_gap_saves_nothing():
     ahead, began = probe.packet([b"ahead"], probe.position.after(b"never")), time.monotonic()
     assert [it.outcome for it in probe.acks(ahead, seconds=10)] == [Outcome.GAP]
     assert time.monotonic() - began >= 0.095
+    assert len(saved(group)) == 20
+    time.sleep(4)  # A shard may keep it for 3 s.
     assert probe.saves(b"instead") and saved(group)[20:] == [b"instead"]
+    fenced = probe.packet([b"fenced"], probe.position.after(b"never"))
+    assert [it.outcome for it in probe.acks(fenced, seconds=10)] == [Outcome.GAP]
+    assert probe.connect().saves(b"report 21") and saved(group)[21:] == [b"report 21"]
 
     def are_all_held(count):
         """The first goes last. A busy machine may delay it by over 100 ms, and then Gap is right."""
@@ -28,9 +33,7 @@ def packets_wait_for_their_turn_and_a_gap_saves_nothing():
             position = packets[n].end
         acks = probe.acks(*packets[1:], packets[0], seconds=10)
         assert probe.saves()
-        gaps = [it.answers.first for it in acks if it.outcome == Outcome.GAP]
-        assert probe.position.next <= min(gaps, default=position.next)
-        return probe.position == position
+        return probe.position == position and all(it.outcome != Outcome.GAP for it in acks)
 
     eventually("64 are held", lambda: are_all_held(64))
     are_all_held(100)
