@@ -115,7 +115,23 @@ Bytes between sites were not worked on, and nor were the commands that users cal
 
 ## A third attempt
 
-**It found no large item, and saved about 0.3 µs in flushes, which whole runs are too noisy to show.** The aims for CPU stay missed. `triple.toml` has not got worse.
+**It found no large item, and saved 0.25 to 0.45 µs in flushes, which whole runs are too noisy to show.** The aims for CPU stay missed. `triple.toml` has not got worse.
+
+| Three runs each, in turn | `0528ef5` | `470dfff1` | Now | Aim | |
+|---|---|---|---|---|---|
+| The whole of `fleet.toml`: CPU a report, µs | 28.6, 27.7, 26.9 | 17.0, 17.3, 16.4 | 13.5, 14.6, 14.4 | half | **Missed:** 0.85 times |
+| Its p99, ms | 22,315, 4,276, 6,210 | 33, 34, 33 | 39, 45, 39 | no worse | **Missed** |
+| Its worst second's p99, ms | 32,113, 8,585, 11,796 | 45, 48, 55 | 133, 140, 70 | | Worse |
+| Its bytes written for each byte of payload | | 10.40, 10.39, 10.38 | 9.98, 9.99, 9.98 | 9.3 | **Missed** |
+| Its peak memory, MiB | 600, 434, 416 | 691, 693, 700 | 661, 649, 678 | | |
+| `share.toml` for 15 s: CPU a report, µs | | 71.4, 61.5, 71.6 | 34.1, 31.2, 36.2 | 0.4 times | **Missed:** 0.48 times |
+| Its p99, ms | | 79, 81, 87 | 83, 83, 84 | no worse | **Missed** by the median |
+| `idle.toml` for 22 s, side by side: % of a core | | 1.16, 1.23, 1.25 | 0.77, 0.80, 0.84 | half | **Missed:** 0.65 times |
+
+These are release builds on 32-core AMD EPYC VMs with one disk, and every run passed its checks. `fleet.toml` is of `0c5cc1b8`, and each commit had its own driver. The host was short of cores at times,
+most of all during the two older commits' turns. The other rows are of `8eb7366b` before a rebase, with its driver for both. `0c5cc1b8` alone gave 31.2 to 33.0 µs in `share.toml`, and 0.70 to 0.72% when idle.
+
+**`fleet.toml`'s wait has got worse.** Shorter runs had left that in doubt, since their ranges overlapped. Batches of 16.7 ms in place of 12.5 would explain 4 ms of the p99. We have not found what makes the worst seconds.
 
 ### Where a report's CPU goes
 
@@ -188,6 +204,7 @@ The worst gap in what users call was here. `send` made 360,000 reads of its file
 | Option | Why not |
 |---|---|
 | A profile-guided build | The training works, but `rustc` 1.95.0 then dies of SIGSEGV in LLVM's `AsmPrinter`, as it makes the final program. It did so on two machines. [The patch](what-a-report-costs.patch) has the script |
+| Fat LTO with one unit of code generation | It gave no program in the eight minutes that we allowed its build, so it is still not timed on a quiet machine |
 | Feed far followers lazily | The whole log is 18% of `share.toml`, and this would spare two replicas of five a third of their writes |
-| 90 batches a second at `fleet.toml`'s rate | It should take 5 ms off the p99, but adds CPU and bytes, whose aims are missed by more |
+| 90 batches a second at `fleet.toml`'s rate | It should take 5 ms off the p99, but adds CPU and bytes, whose aims are missed by more. We chose before the whole runs had shown the p99 to be worse, and never timed it |
 | Fewer bytes between sites | `paired` sends three copies of a 128-byte record, which is 384 bytes before any header, ack or heartbeat. 410 would need a relay inside a site |
