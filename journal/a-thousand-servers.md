@@ -78,7 +78,7 @@ The same command ran again, in a development build, for 45 minutes of one core. 
 | A dead site's replacement, with its 10 s of waiting | 14.25 s | 8 | 28.7, against 27.0 when idle | 1,038 |
 
 The simulation itself then ran out of mappings for its threads' stacks, as 5,000 leaders all turned to the store. Stacks beyond the first 20,000 now come from the heap, and the backups come earlier in the run.
-**The round of backups has still not been seen to end at this size.**
+In a second run, a round of backups ended with 5,000 files of 3.8 MB in all, and two layouts of 0.7 MB.
 
 **Unused layouts are now deleted.** Only the backups of one day of group time share a layout, and a backup's name shows its day. A day's layouts go once it has no backup, and every shard's latest is over a day later.
 So one listing decides, and no new backup can name what is being deleted. To read every backup for the hash that it names would take 5,000 large reads, and would still race with one on its way.

@@ -4,6 +4,9 @@ snapshot: the copies are snapshots.
 bare: there is no archive.
 paused: the archive is paused first, so no backup has the raise."""
 
+import os
+import shutil
+import subprocess as sp
 import sys
 import time
 
@@ -22,13 +25,22 @@ assert group.report("van", ["a1", "a2"])
 group.must("compact")
 group.take_cold_copy(snapshot="snapshot" in sys.argv)
 if is_paused:
+    group.await_backups()
     group.must("archive", "pause")
+    # A pause makes one last backup, which may be late enough to have the raise. So the store is put back as it is now.
+    earlier = f"{group.lake}-earlier"
+    while sp.run(["cp", "-a", group.lake, earlier]).returncode:
+        shutil.rmtree(earlier)
 group.must("retain", "30days")
 if time.monotonic() - began > AGE_S - 5 and group.query("van")[0] != ["a1", "a2"]:
     cannot_tell("this machine is so slow that the reports expired before the retention was raised")
 if not (is_bare or is_paused):
     group.await_backups()
 
+if is_paused:
+    group.lose_every_disk()
+    shutil.rmtree(group.lake)
+    os.rename(earlier, group.lake)
 group.return_to_cold_copy()
 options = ["--revoked", "/dev/null"] if is_bare else []
 said = group.restore(*options)
