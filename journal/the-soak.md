@@ -32,4 +32,12 @@ All 50 million reports were acknowledged, and 0.2% of queries failed. **The run 
 ## The second hour
 
 [A patch](the-soak.patch) has those caches forget what nobody has read for two to four minutes. It is finished, and passed eleven storms, but is not applied.
-A second hour was begun on a development build that has it and the fix of bug 695. Its result is not recorded here yet.
+A second hour ran on a development build that has it and the fix of bug 695. All 12 checks held, and nothing was still rising.
+
+| In each ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Memory, MiB | 2,316 | 3,595 | 3,665 | 3,705 | 3,779 | 3,732 |
+| Files on disks | 318 | 538 | 559 | 566 | 568 | 569 |
+| Descriptors | 504 | 548 | 588 | 568 | 567 | 564 |
+| Reports' p99, ms | 161 | 162 | 164 | 162 | 161 | 162 |
+| Queries' p99, ms | 70 | 88 | 98 | 93 | 90 | 92 |
