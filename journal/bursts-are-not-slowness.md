@@ -66,3 +66,14 @@ The shedder is for fresh reports, which take no credit. The waitlist chooses tim
   so the reports get in a few at a time, and each few is a flush. Giving them the room of fresh reports made it 9.3 s. We did not find which change began that.
 - A lone backlog on syncs of 1 to 60 ms clears at 40 to 50 reports a second, since their spread passes for lag.
 - Verdicts do not overtake entries, and a restart still makes about 25 syncs in a row.
+
+## On real servers
+
+Release builds of `84c3f9a6` and `533d65f5` ran `gray.toml` alternately, three times each, on a quiet 32-core machine. Its slow disk was left out, and its pauses came 40 s sooner. They are 72 commits apart. Figures are in ms.
+
+| | Before | After |
+|---|---|---|
+| A late link's worst second | 782 to 791 | 778 to 782 |
+| A narrow link's | 1,434 to 1,450 | 1,425 to 1,442 |
+| The first pause's | 455 to 498 | 449 to 532 |
+| Calm p99.9 | 185 to 192 | 209 to 393 |
