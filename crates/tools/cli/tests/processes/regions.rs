@@ -199,6 +199,19 @@ fn remove_without_trace(group: &Group, server: u16) {
     });
 }
 
+/// The planner may begin a move at any moment, and a new replica names its log's first voters until it has a checkpoint.
+/// So `recover` may yet ask about server 7. It must stop asking, and may fail in no other way.
+fn recover_between_moves(group: &Group) {
+    wait_until("recover to stop asking", || {
+        let mut recover = group.start("recover", "");
+        let has_succeeded = recover.wait().success();
+        if !has_succeeded {
+            assert_mentions(&recover.stderr(), &["servers 7 have been removed"]);
+        }
+        has_succeeded
+    });
+}
+
 #[test]
 fn recover_from_an_old_authority_keeps_the_shards_of_a_site_that_has_come_and_gone() {
     let group = Group::with("--vehicles 0");
@@ -212,7 +225,7 @@ fn recover_from_an_old_authority_keeps_the_shards_of_a_site_that_has_come_and_go
     });
     let mut van = van.unwrap();
 
-    group.run("recover");
+    recover_between_moves(&group);
     let layout = group.api(1).directory().unwrap().layout;
     assert!(layout.roots().any(|it| it.0 == 6));
     van.report(group.router());
@@ -241,7 +254,7 @@ fn recover_keeps_the_place_of_a_child_that_began_on_a_server_which_it_never_knew
     let before = initial_voters();
     assert!(before.iter().flatten().any(|it| it.0 == 7));
 
-    group.run("recover");
+    recover_between_moves(&group);
     van.report(group.router());
     group.wait_until_healthy();
     assert_eq!(initial_voters(), before);
