@@ -1,6 +1,6 @@
 # Bug 603: a later disk costs the last entry of older snapshots
 
-Status: fixed. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
+Status: fixed, unless the leader had changed and too few disks are given. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
 
 Snapshots of all five running servers have a shard's last report, which was acknowledged. The group runs on, compacts, and has a blackout.
 A restore from the snapshots and one later disk often lost that report. The command said that the disks lacked some reports, and reads that needed them were refused, so no answer was wrong. It cost at most the last batch of each shard.
