@@ -59,7 +59,7 @@ Someone who did not write the design tried the family's bugs on it before it was
 
 `restore_from_disks.py`, `restore_from_two_forks.py` and `rehearsal_has_nothing_for_the_real_group.py` run on real processes. The recorder held with `--restore disks` on seeds 2, 4 and 7, for 40 s each.
 Its first runs failed on one rule of its judge, which took every report that a restore kept to be from before the copy. That rule was dropped, so those reports are now judged like any other.
-Nobody but its author has attacked the code or followed the guide, and it has met no group of more than a dozen servers.
+It has met no group of more than a dozen servers. Others have since [checked the code](the-check-of-restores-from-disks.md), and [followed the guide](a-stranger-restores-a-group.md).
 
 ## What it costs
 
