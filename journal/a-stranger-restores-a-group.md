@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The guide](../docs/disaster-recovery.md) had been cut from 4,440 words to 1,105, and nobody new had followed it. It is read in a disaster, often by someone who has never made a restore.
+[The guide](../docs/disaster-recovery.md) had been cut from 4,440 words to 1,105. [An earlier check](the-check-of-restores-from-disks.md#following-the-guide) had followed a longer version, but no newcomer had tried this one. It is read in a disaster, often by someone who has never made a restore.
 
 ## The trial
 
