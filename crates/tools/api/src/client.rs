@@ -149,7 +149,7 @@ impl Client {
                 group: credentials.group,
             }));
         let http = reqwest::Client::builder()
-            .use_preconfigured_tls(tls)
+            .tls_backend_preconfigured(tls)
             .no_proxy()
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
