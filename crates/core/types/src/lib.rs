@@ -24,6 +24,7 @@ mod status;
 mod storage;
 mod summary;
 mod throttle;
+mod token_bucket;
 mod vehicles;
 mod workshop;
 
@@ -54,6 +55,7 @@ pub use storage::{
 };
 pub use summary::{Refused, Summary};
 pub use throttle::Throttle;
+pub use token_bucket::TokenBucket;
 pub use vehicles::{LatestReport, ListedVehicle, Missing, VehicleCursor, VehiclePage};
 pub use wire::Making;
 pub use workshop::{ListedReplacement, Replacement, TrackerKey, WorkshopRefusal, WorkshopRequest};

@@ -2,36 +2,31 @@
 
 use std::time::Duration;
 
-const RETRIES_PER_TRY: f64 = 0.1;
-/// For a caller that asks seldom, and so would earn none.
-const RETRIES_PER_S: f64 = 20.0;
-/// Enough for all that is under way when a server fails.
-const MAX_SAVED: f64 = 256.0;
+use crate::TokenBucket;
 
-/// A token bucket, which starts full.
+const TRIES_PER_RETRY: u32 = 10;
+/// For a caller that asks seldom, and so would earn none.
+const RETRY_EVERY: Duration = Duration::from_millis(50);
+/// Enough for all that is under way when a server fails.
+const MAX_SAVED: u32 = 256;
+
+/// It starts full.
 #[derive(Default)]
-pub struct RetryBudget {
-    spent: f64,
-    as_of: Duration,
-}
+pub struct RetryBudget(TokenBucket);
 
 impl RetryBudget {
     /// Earns a share of a retry. Call it once for each new request.
     pub fn on_first_try(&mut self) {
-        self.earn(RETRIES_PER_TRY);
+        self.0.refund(RETRY_EVERY / TRIES_PER_RETRY);
     }
 
     /// Returns whether there was a retry to spend.
     pub fn spend(&mut self, now: Duration) -> bool {
-        self.earn(now.saturating_sub(self.as_of).as_secs_f64() * RETRIES_PER_S);
-        self.as_of = self.as_of.max(now);
-        let has_one = self.spent + 1.0 <= MAX_SAVED;
-        self.spent += f64::from(u8::from(has_one));
+        let has_one = self.0.owed(now) <= RETRY_EVERY * (MAX_SAVED - 1);
+        if has_one {
+            self.0.spend(RETRY_EVERY, now);
+        }
         has_one
-    }
-
-    fn earn(&mut self, retries: f64) {
-        self.spent = (self.spent - retries).max(0.0);
     }
 }
 

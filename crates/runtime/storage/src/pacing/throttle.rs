@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use host::{sync::Mutex, thread, time::Instant};
+use types::TokenBucket;
 
 use crate::lock;
 
@@ -12,25 +13,27 @@ const BURST: Duration = Duration::from_millis(10);
 /// One budget, shared by all who spend from it.
 pub struct Throttle {
     bytes_per_s: u64,
-    paid_until: Mutex<Instant>,
+    began: Instant,
+    bucket: Mutex<TokenBucket>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_s: u64) -> Self {
         Self {
             bytes_per_s,
-            paid_until: Mutex::new(Instant::now()),
+            began: Instant::now(),
+            bucket: Mutex::default(),
         }
     }
 
     pub fn spend(&self, bytes: u64) {
-        let now = Instant::now();
-        let mut paid_until = lock(&self.paid_until);
+        let now = self.began.elapsed();
+        let mut bucket = lock(&self.bucket);
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
         // The time that the work itself took counts, but a long rest earns no more than a burst.
-        *paid_until = (*paid_until + cost).max(now);
-        let ahead = *paid_until - now;
-        drop(paid_until);
+        bucket.spend(cost, now.saturating_sub(cost));
+        let ahead = bucket.owed(now);
+        drop(bucket);
         if ahead > BURST {
             thread::sleep(ahead);
         }

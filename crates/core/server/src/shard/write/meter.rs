@@ -1,5 +1,4 @@
-//! Holds each session to the group's [`Quota`], and to a rate of handshakes, by the generic cell rate algorithm:
-//! a token bucket kept as the one time at which it will be full again.
+//! Holds each session to the group's [`Quota`], and to a rate of handshakes, with a token bucket for each.
 //!
 //! This is in the leader's memory alone, so that it adds nothing to the log. A failover therefore
 //! allows each vehicle one more backlog, and no vehicle can cause a failover.
@@ -7,6 +6,7 @@
 use std::time::Duration;
 
 use directory::Quota;
+use types::TokenBucket;
 use wire::SessionId;
 
 use super::BySession;
@@ -23,26 +23,23 @@ const HANDSHAKE_BURST: u32 = 1000;
 pub(crate) struct Meter {
     quota: Quota,
     /// Only the sessions whose buckets are not full, which for a usual vehicle lasts 5 ms a report.
-    full_at: BySession<Duration>,
-    handshakes_full_at: BySession<Duration>,
+    reports: BySession<TokenBucket>,
+    handshakes: BySession<TokenBucket>,
 }
 
 impl Meter {
     pub fn new(quota: Quota) -> Self {
         Self {
             quota,
-            full_at: BySession::default(),
-            handshakes_full_at: BySession::default(),
+            reports: BySession::default(),
+            handshakes: BySession::default(),
         }
     }
 
     /// How long the session must wait, if it is over its quota. A packet is taken whole or not at all,
     /// so the last that is taken may overdraw the bucket, and the wait makes up for that.
     pub fn wait(&self, session: SessionId, now: Duration) -> Option<Duration> {
-        let overdrawn = self
-            .full_at
-            .get(&session)?
-            .saturating_sub(now + self.quota.burst());
+        let overdrawn = self.reports.get(&session)?.owed(now + self.quota.burst());
         (!overdrawn.is_zero()).then(|| overdrawn + EARNED_BEFORE_RETRY)
     }
 
@@ -58,29 +55,29 @@ impl Meter {
         });
         let cost = self.quota.cost(count, bytes as u32);
         // A usual vehicle's bucket is new. To insert a default and read it back would wait for memory.
-        self.full_at
+        self.reports
             .entry(session)
-            .and_modify(|full_at| *full_at = now.max(*full_at) + cost)
-            .or_insert(now + cost);
+            .and_modify(|bucket| bucket.spend(cost, now))
+            .or_insert(TokenBucket::after_spending(cost, now));
     }
 
     /// How long the session must wait for another ticket, if it has used too many.
     pub fn wait_for_ticket(&self, session: SessionId, now: Duration) -> Option<Duration> {
-        let full_at = self.handshakes_full_at.get(&session)?;
-        Some(full_at.saturating_sub(now + HANDSHAKE_EVERY * (HANDSHAKE_BURST - 1)))
+        let bucket = self.handshakes.get(&session)?;
+        Some(bucket.owed(now + HANDSHAKE_EVERY * (HANDSHAKE_BURST - 1)))
             .filter(|wait| !wait.is_zero())
     }
 
     /// A ticket is charged when it is first used, which only its holder can do. Anyone can replay a hello.
     pub fn charge_ticket(&mut self, session: SessionId, now: Duration) {
-        let full_at = self.handshakes_full_at.entry(session).or_default();
-        *full_at = now.max(*full_at) + HANDSHAKE_EVERY;
+        let bucket = self.handshakes.entry(session).or_default();
+        bucket.spend(HANDSHAKE_EVERY, now);
     }
 
     /// So that a new device does not wait for what the last one used.
     pub fn forgive(&mut self, session: SessionId) {
-        self.full_at.remove(&session);
-        self.handshakes_full_at.remove(&session);
+        self.reports.remove(&session);
+        self.handshakes.remove(&session);
     }
 
     /// Forgets the buckets that have filled. A new quota starts every vehicle afresh, or raising it would
@@ -88,11 +85,11 @@ impl Meter {
     pub fn tick(&mut self, quota: Quota, now: Duration) {
         if quota != self.quota {
             self.quota = quota;
-            self.full_at.clear();
+            self.reports.clear();
         }
-        for buckets in [&mut self.full_at, &mut self.handshakes_full_at] {
+        for buckets in [&mut self.reports, &mut self.handshakes] {
             let used = buckets.len();
-            buckets.retain(|_, full_at| *full_at > now);
+            buckets.retain(|_, bucket| !bucket.owed(now).is_zero());
             // Each tick walks the whole table, so it must not stay as large as its busiest moment made it.
             buckets.shrink_to(4 * used);
         }
@@ -177,6 +174,6 @@ mod tests {
         meter.tick(quota, later);
 
         assert!(meter.wait(VAN, later).is_some());
-        assert_eq!(meter.full_at.len(), 1);
+        assert_eq!(meter.reports.len(), 1);
     }
 }
