@@ -99,18 +99,13 @@ pub enum Command {
     Drain(membership::Drain),
     Remove(membership::Remove),
     Upgrade(upgrade::Upgrade),
-    #[command(name = "unsafe-recover", alias = "write-off")]
+    #[command(name = "unsafe-recover")]
     UnsafeRecovery(unsafe_recovery::UnsafeRecovery),
     Recover(recover::Recover),
     Restore(restore::Restore),
     Root(root::Root),
     Inspect(inspect::Inspect),
     Completions(completions::Completions),
-    #[command(hide = true, aliases = ["load", "check", "age"], disable_help_flag = true)]
-    Drill {
-        #[arg(allow_hyphen_values = true)]
-        _arguments: Vec<String>,
-    },
 }
 
 impl Command {
@@ -166,10 +161,6 @@ impl Command {
             Self::Upgrade(command) => command.run(paths),
             Self::UnsafeRecovery(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
-            Self::Drill { .. } => anyhow::bail!(
-                "`drill`, `load`, `check` and `age` are commands of `wrenfield-lab`, which takes the same arguments; \
-                 `cargo build --release` builds it"
-            ),
         }?;
         Ok(ExitCode::SUCCESS)
     }

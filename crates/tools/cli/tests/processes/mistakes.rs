@@ -168,15 +168,3 @@ fn a_taken_port_is_named() {
         &["server 4 could not start", &address.to_string()],
     );
 }
-
-#[test]
-fn a_command_of_the_lab_says_where_it_is() {
-    for line in [
-        "drill smoke.toml --out out",
-        "--dir group load --help",
-        "check record",
-        "age",
-    ] {
-        assert_mentions(&Shell::new().refuse(line), &["`wrenfield-lab`"]);
-    }
-}
