@@ -9,7 +9,7 @@ use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
-    Access,
+    access::Access,
     failure::Unavailable,
     scopes,
     shares::{FREE_ANSWER_BYTES, Share, Taken},

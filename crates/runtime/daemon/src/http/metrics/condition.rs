@@ -7,7 +7,7 @@ use prometheus::{GaugeVec, Opts};
 use server::{Health, ServerStatus, Slowness};
 
 use super::page::{Page, label, word};
-use crate::{clock, http::Snapshot};
+use crate::{clock, http::call::Snapshot};
 
 impl Page {
     /// This server's share of the verdict that `wrenfield status` gives.

@@ -9,7 +9,7 @@ mod traffic;
 use prometheus::{Registry, TextEncoder, proto};
 
 use self::page::Page;
-use super::Snapshot;
+use super::call::Snapshot;
 
 pub fn render(seen: &Snapshot) -> String {
     let page = Page(

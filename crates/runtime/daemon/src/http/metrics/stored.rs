@@ -4,7 +4,7 @@ use directory::LogId;
 use server::LogStatus;
 
 use super::page::{Page, label};
-use crate::http::Snapshot;
+use crate::http::call::Snapshot;
 
 impl Page {
     pub fn logs(&self, Snapshot { logs, .. }: &Snapshot) {
