@@ -47,7 +47,7 @@ A probe costs an idle shard one small entry every 3 s, and so one empty flush an
 
 ## Testing it as a promise
 
-In every storm an operator looks each second (`simulation/src/verdicts.rs`). If it is told `healthy` by evidence younger than the last fault, waiting vehicles must get acks and a
+In every storm an operator looks each second (`simulation/src/assessments.rs`). If it is told `healthy` by evidence younger than the last fault, waiting vehicles must get acks and a
 query must be answered. If it is told that two disks may be lost, or that a server may be wiped, the bytes on the simulated disks must bear that out. Each storm must also end `healthy`.
 
 Eight bugs were planted in one throwaway build, and each was run through seeds 0 to 39. With none, all 40 passed, and held 639 looks to their word.

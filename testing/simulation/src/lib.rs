@@ -9,6 +9,7 @@
 //! cargo run --profile simulation -p wrenfield-simulation -- --first 4711 --seeds 1 --trace --vehicle 2
 //! ```
 
+mod assessments;
 mod bootstrap;
 mod capacity;
 mod daemon;
@@ -39,7 +40,6 @@ mod streams;
 mod theft;
 mod threads;
 mod uplink;
-mod verdicts;
 mod world;
 mod written;
 mod zones;

@@ -95,7 +95,7 @@ fn give_up(world: &mut World, shard: ShardId) {
 
 fn run_until_healthy(world: &mut World) {
     let until = world.now() + TIMEOUT;
-    while let [doubt, ..] = &world.verdict().doubts[..] {
+    while let [doubt, ..] = &world.assessment().doubts[..] {
         assert!(world.now() < until, "status still says {doubt:?}");
         world.run_for(Duration::from_secs(1));
     }

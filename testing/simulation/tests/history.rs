@@ -256,7 +256,7 @@ fn an_unsafe_recovery_gives_up_no_part_for_a_read_error_unless_the_operator_says
 
         world.inflict(Fault::UnsafeRecovery(lost.into()));
         world.run_for(seconds(60));
-        let doubts = world.verdict().doubts;
+        let doubts = world.assessment().doubts;
         if !does_pass {
             world.command(Request::MarkHistoryLost);
             world.run_for(seconds(10));

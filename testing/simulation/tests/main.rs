@@ -2,6 +2,7 @@
 
 mod alarms;
 mod archive;
+mod assessments;
 mod backups;
 mod blackouts;
 mod clocks;
@@ -47,7 +48,6 @@ mod theft;
 mod unsafe_recovery;
 mod upgrades;
 mod vehicles;
-mod verdicts;
 mod zones;
 
 /// A file that is not a module is never compiled, and nothing else would say so.

@@ -73,7 +73,7 @@ fn offer_to(mut world: World, pace: u32, is_even: bool) {
                 .all(|id| world.health_of(id) == Some(Health::Healthy))
         );
     }
-    let verdict = world.verdict();
+    let assessment = world.assessment();
     let (mean, ended) = (rates.iter().sum::<u64>() / 3, world.now());
     println!(
         "offered {} a second, and saved {rates:?}",
@@ -122,14 +122,18 @@ fn offer_to(mut world: World, pace: u32, is_even: bool) {
         "{waits:?}"
     );
     assert!(
-        verdict
+        assessment
             .doubts
             .iter()
             .any(|it| it.reason == Reason::Shedding),
-        "{verdict:?}"
+        "{assessment:?}"
     );
-    assert_eq!(verdict.condition(), Condition::Degraded, "{verdict:?}");
-    assert_eq!(world.verdict().condition(), Condition::Healthy);
+    assert_eq!(
+        assessment.condition(),
+        Condition::Degraded,
+        "{assessment:?}"
+    );
+    assert_eq!(world.assessment().condition(), Condition::Healthy);
 }
 
 #[test]

@@ -144,7 +144,7 @@ fn a_crowd_that_asks_for_status_shares_a_few_rounds_of_calls() {
 fn refused_queries_are_counted_and_status_names_them_only_while_that_lasts() {
     let mut world = with_history(1);
     let is_named = |world: &mut World| {
-        let doubts = world.verdict().doubts;
+        let doubts = world.assessment().doubts;
         doubts.iter().any(|it| it.reason == Reason::SheddingQueries)
     };
     let burst = query(&mut world, 3000, 4);

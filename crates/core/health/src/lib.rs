@@ -3,7 +3,7 @@
 //! A list of known problems would call every new kind of problem healthy. Here a new kind shows as a probe that
 //! does not commit, a read that does not return, or a disk that has not been heard from.
 //!
-//! This is the only judge. `status`, its exit code, the status page and the simulation use [`Verdict::of`], and the
+//! This is the only judge. `status`, its exit code, the status page and the simulation use [`Assessment::of`], and the
 //! metrics use its halves, [`judge_log`] and [`judge_server`]. It touches no socket, disk or clock.
 
 mod doubt;
@@ -34,11 +34,11 @@ const KEYS_RUNNING_LOW: Duration = Duration::from_secs(9 * 60);
 
 /// Every claim holds but for these doubts.
 #[derive(Clone, Debug)]
-pub struct Verdict {
+pub struct Assessment {
     pub doubts: Vec<Doubt>,
 }
 
-/// The verdict in a word, best first.
+/// The assessment in a word, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
@@ -62,7 +62,7 @@ pub struct Outside {
     pub routed: Option<BTreeSet<ServerId>>,
 }
 
-impl Verdict {
+impl Assessment {
     pub fn of(status: &GroupStatus, outside: &Outside) -> Self {
         let mut doubts = Vec::new();
         let roles = Roles::of_group(status);
@@ -193,9 +193,9 @@ impl Verdict {
     }
 }
 
-/// How old the oldest evidence behind a verdict may be. Whoever has just done something to the group should
+/// How old the oldest evidence behind an assessment may be. Whoever has just done something to the group should
 /// believe nothing until this is less than the time since.
-pub fn age_of_verdict(status: &GroupStatus) -> Duration {
+pub fn age_of_assessment(status: &GroupStatus) -> Duration {
     let sampled = evidence_of_shards(status).filter(|it| it.archive_read == Check::Passed);
     let ages = sampled.map(|it| Duration::from_millis(it.archive_age_ms));
     ages.fold(age_of_objections(status, Removal::Wipe), Duration::max)

@@ -1,6 +1,6 @@
 //! Whether the group can do without some servers just now.
 //!
-//! This asks less than [`Verdict`](crate::Verdict) does, and only of the logs that those servers hold. So trouble
+//! This asks less than [`Assessment`](crate::Assessment) does, and only of the logs that those servers hold. So trouble
 //! elsewhere, or with the archive, holds up no repair.
 
 use std::collections::BTreeSet;

@@ -3,7 +3,7 @@
 //! Rebooted replicas wait for every voter, since the absent one may have committed something with two that are now on
 //! old disks. Two rules take that possibility away, and neither reads a clock:
 //!
-//! - It is *fenced* from the moment that a log holds the mark, until a later mark for it is known to be committed. It
+//! - It is *barred* from the moment that a log holds the mark, until a later mark for it is known to be committed. It
 //!   then counts as recovering at best. So three of the other four save every vote and entry, its return included.
 //! - It is *excused* once the mark is known to be committed, until a log holds a later one. "Every voter" then means
 //!   the other four. One of those has all that was committed or has the return, and votes for no log that lacks it.
@@ -18,13 +18,13 @@ use crate::{Incarnation, Index};
 pub const AWAY: Incarnation = Incarnation(u64::MAX);
 
 /// `marks` are a log's for one server, newest first. That log is known to be committed as far as `committed`.
-pub fn is_fenced(mut marks: impl Iterator<Item = RecoveryMark>, committed: Index) -> bool {
+pub fn is_barred(mut marks: impl Iterator<Item = RecoveryMark>, committed: Index) -> bool {
     marks
         .find(|mark| mark.incarnation == AWAY || mark.index <= committed)
         .is_some_and(|mark| mark.incarnation == AWAY)
 }
 
-/// Takes the same as [`is_fenced`], which it implies.
+/// Takes the same as [`is_barred`], which it implies.
 pub fn is_excused(mut marks: impl Iterator<Item = RecoveryMark>, committed: Index) -> bool {
     marks
         .next()

@@ -172,7 +172,7 @@ pub struct LogStatus {
     pub rolled_back: Option<Rollback>,
     /// A few of the vehicles that it has turned away in the last minute, the latest first.
     pub turned_away: Vec<TurnedAway>,
-    /// What its vehicles say that it has lost. They may lie, so this has no part in any verdict.
+    /// What its vehicles say that it has lost. They may lie, so this has no part in any assessment.
     #[serde(default, with = "directory::since_v2::hint")]
     pub alarms: crate::AlarmStatus,
     /// What is in its vehicles' mailboxes, while it is open.

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// How long a stopping server gets to hand its leaderships over.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
+const TRANSFERS_LIMIT: Duration = Duration::from_secs(3);
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
 /// Peers' frames are work that is nearly done, so they must not get less of a turn than new datagrams. This
@@ -218,7 +218,7 @@ impl<'p> Service<'p> {
                 Input::Stop if self.stop_by.is_none() => {
                     info!("stopping, after handing over leaderships");
                     self.server.stop();
-                    self.stop_by = Some(now + HANDOVER_LIMIT);
+                    self.stop_by = Some(now + TRANSFERS_LIMIT);
                 }
                 // Asked twice: the operator will not wait.
                 Input::Stop => self.stop_by = Some(now),

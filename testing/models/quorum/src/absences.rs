@@ -18,7 +18,7 @@ const SITE: Set = 0b11;
 
 impl Scenario {
     /// As judged by the log that ends at `last`. The server's own mark is committed, or it would not have applied it.
-    pub fn is_fenced(
+    pub fn is_barred(
         &self,
         state: &State,
         server: &Server,
@@ -27,15 +27,15 @@ impl Scenario {
     ) -> bool {
         let own = server.lineage.map_or(0, |it| it.root().index);
         let committed = match self.flaw {
-            Some(Flaw::AwayIsNotFenced) => return false,
-            Some(Flaw::AnyReturnLiftsTheFence) => last.into(),
+            Some(Flaw::AwayIsNotBarred) => return false,
+            Some(Flaw::AnyReturnLiftsTheBar) => last.into(),
             _ => own.max(applied.into()),
         };
         let last = match self.flaw {
-            Some(Flaw::OnlyACommittedMarkFences) => applied,
+            Some(Flaw::OnlyACommittedMarkBars) => applied,
             _ => last,
         };
-        self.marks_away && absence::is_fenced(state.all_marks(server, last), committed)
+        self.marks_away && absence::is_barred(state.all_marks(server, last), committed)
     }
 
     pub fn excused(&self, state: &State, last: EntryId, applied: EntryId) -> Option<ServerId> {
@@ -60,13 +60,13 @@ impl Scenario {
         let last = state.servers[leader].disk.last;
         let marks = |id: usize| state.all_marks(&state.servers[id], last);
         let servers = (0..state.servers.len()).filter(|_| self.marks_away);
-        let fenced = (servers.clone()).find(|&id| absence::is_fenced(marks(id), applied.into()));
+        let barred = (servers.clone()).find(|&id| absence::is_barred(marks(id), applied.into()));
         let proposal = |id| {
             if marks(id).next().is_some_and(|it| it.incarnation == AWAY) {
                 return Some(Proposal::MarkReturned(id));
             }
             let votes = state.servers[id].votes_at(state.entry(applied).stage);
-            (votes && id != leader && fenced.is_none_or(|it| it == id))
+            (votes && id != leader && barred.is_none_or(|it| it == id))
                 .then_some(Proposal::MarkAway(id))
         };
         servers.filter_map(proposal).collect()

@@ -117,11 +117,11 @@ enum Flaw {
     /// A disk is taken for a former one if it lacks any mark.
     EveryMarkIsForANewDisk,
     /// A voter that is away is not waited for, and still counts if it turns up.
-    AwayIsNotFenced,
+    AwayIsNotBarred,
     /// It counts until the mark that it is away is known to be committed.
-    OnlyACommittedMarkFences,
+    OnlyACommittedMarkBars,
     /// It counts once the log has its return, even if that is not committed.
-    AnyReturnLiftsTheFence,
+    AnyReturnLiftsTheBar,
     /// It is not waited for once the log marks it away, even if that is not committed. One timeout then decides.
     AnyMarkExcuses,
     /// It is not waited for until its return is known to be committed.
@@ -294,8 +294,8 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
         (
             with_absences("an absence", Running, &[first], bounds(4, 0, 0, None)),
             vec![
-                AwayIsNotFenced,
-                AnyReturnLiftsTheFence,
+                AwayIsNotBarred,
+                AnyReturnLiftsTheBar,
                 OnlyACommittedReturnIsAwaited,
             ],
         ),
@@ -306,7 +306,7 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 &[first],
                 bounds(3, 1, 1, Some(2)),
             ),
-            vec![AnyMarkExcuses, OnlyACommittedMarkFences],
+            vec![AnyMarkExcuses, OnlyACommittedMarkBars],
         ),
         (
             with_absences(
@@ -315,7 +315,7 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 &[first, second],
                 bounds(4, 0, 0, Some(3)),
             ),
-            vec![AwayIsNotFenced],
+            vec![AwayIsNotBarred],
         ),
         (
             with_absences(
@@ -324,7 +324,7 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 &[first],
                 bounds(3, 0, 0, Some(3)),
             ),
-            vec![AwayIsNotFenced],
+            vec![AwayIsNotBarred],
         ),
         (
             with_absences(

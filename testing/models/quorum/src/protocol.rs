@@ -283,7 +283,7 @@ impl Scenario {
         let judge = &state.servers[judge];
         let excused = self.excused(state, judge.disk.last, applied);
         let weight = |server| match self.weight_in(state, judge, server) {
-            RecoveryState::Recovered if self.is_fenced(state, server, judge.disk.last, applied) => {
+            RecoveryState::Recovered if self.is_barred(state, server, judge.disk.last, applied) => {
                 RecoveryState::Recovering
             }
             weight => weight,

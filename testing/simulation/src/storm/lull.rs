@@ -1,6 +1,6 @@
 //! One quiet fault, left alone for long enough that `status` has no excuse for missing it.
 //!
-//! In a spell, faults come so fast that a verdict is seldom older than the last, and some loud one hides the rest.
+//! In a spell, faults come so fast that an assessment is seldom older than the last, and some loud one hides the rest.
 
 use std::time::Duration;
 

@@ -192,7 +192,7 @@ fn calm_down(world: &mut World, rest: Duration) {
 
 fn settle(world: &mut World) {
     let until = world.now() + WHOLE_WITHIN;
-    while !world.has_done_all_commands() || !world.verdict().doubts.is_empty() {
+    while !world.has_done_all_commands() || !world.assessment().doubts.is_empty() {
         if world.now() >= until {
             let shards = world
                 .status()
@@ -202,7 +202,7 @@ fn settle(world: &mut World) {
             let shards = Vec::from_iter(
                 shards.map(|(log, it)| (log, it.history.erasures, it.archive.obstacle)),
             );
-            panic!("status still says {:?}: {shards:?}", world.verdict());
+            panic!("status still says {:?}: {shards:?}", world.assessment());
         }
         // By then the group has had time to do all that it can by itself.
         if world.now() + WHOLE_WITHIN / 2 >= until {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use health::{Condition, Reason, Removal, Subject, Verdict};
+use health::{Assessment, Condition, Reason, Removal, Subject};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use server::{GroupStatus, LogStatus, ShardStage};
@@ -12,9 +12,9 @@ use super::{
     *,
 };
 
-fn has_doubt(verdict: &Verdict, shard: ShardId, reason: Reason) -> bool {
+fn has_doubt(assessment: &Assessment, shard: ShardId, reason: Reason) -> bool {
     let subject = Subject::Log(LogId::Shard(shard));
-    let mut doubts = verdict.doubts.iter();
+    let mut doubts = assessment.doubts.iter();
     doubts.any(|it| (it.subject, it.reason) == (subject, reason))
 }
 
@@ -22,7 +22,7 @@ fn has_doubt(verdict: &Verdict, shard: ShardId, reason: Reason) -> bool {
 fn status_counts_each_session_and_report_once_and_is_healthy_after_splits() {
     let mut world = running(7);
     split_three_times(&mut world, 3);
-    world.check_verdicts();
+    world.check_assessments();
     world.run_until_called_healthy(TIMEOUT);
 
     let logs = world.status().logs;
@@ -49,10 +49,17 @@ fn a_child_that_cannot_start_stalls_nothing_and_holds_up_no_restart() {
     assert_eq!(world.step_of(parent), Some(SplitStep::Listed));
 
     let status = world.status();
-    let verdict = Verdict::of(&status, &Default::default());
+    let assessment = Assessment::of(&status, &Default::default());
     let [child, _] = world.children_of(parent).unwrap();
-    assert!(has_doubt(&verdict, child, Reason::Splitting), "{verdict:?}");
-    assert_eq!(verdict.condition(), Condition::Degraded, "{verdict:?}");
+    assert!(
+        has_doubt(&assessment, child, Reason::Splitting),
+        "{assessment:?}"
+    );
+    assert_eq!(
+        assessment.condition(),
+        Condition::Degraded,
+        "{assessment:?}"
+    );
     let objections = health::objections(&status, &[ServerId(5)].into(), Removal::Stop, 1);
     assert_eq!(objections, []);
 }
@@ -73,7 +80,7 @@ fn a_split_that_is_stuck_is_stalled_only_if_reports_are_waiting() {
     let judge = |change: &dyn Fn(&mut GroupStatus)| {
         let mut status = healthy.clone();
         change(&mut status);
-        Verdict::of(&status, &Default::default())
+        Assessment::of(&status, &Default::default())
     };
     let rewind = |status: &mut GroupStatus, parents_stage, for_ms| {
         status.layout.shards.get_mut(&parent).unwrap().phase = Phase::Open;
@@ -114,7 +121,7 @@ fn a_split_that_is_stuck_is_stalled_only_if_reports_are_waiting() {
 fn servers_that_a_child_is_about_to_need_are_not_called_safe_to_wipe() {
     let mut world = reporting(1, shape(5, 4));
     let parent = world.shard_of(0);
-    world.check_verdicts();
+    world.check_assessments();
     world.run_until_called_healthy(TIMEOUT);
     let mut status = world.status();
     let may_go = |status: &GroupStatus, going: &BTreeSet<ServerId>| {
@@ -147,7 +154,7 @@ fn servers_that_a_child_is_about_to_need_are_not_called_safe_to_wipe() {
 fn servers_that_a_move_is_about_to_bring_together_are_not_called_safe_to_go() {
     let mut world = reporting(1, shape(5, 4));
     let log = LogId::Shard(world.shard_of(0));
-    world.check_verdicts();
+    world.check_assessments();
     world.run_until_called_healthy(TIMEOUT);
     let mut status = world.status();
     let may_go = |status: &GroupStatus, going: [ServerId; 2], removal| {

@@ -25,7 +25,8 @@ pub struct Manifest {
     /// Where every segment belongs. `None` until the first leader says.
     pub target: Option<Holders>,
     /// Set while a server of the target is away. No flush can be marked durable then, so each is written whole.
-    pub is_degraded: bool,
+    #[serde(rename = "is_degraded")]
+    pub is_a_holder_behind: bool,
     /// The segment that is being made out of those within it.
     pub compacting: Option<SegmentId>,
     /// The flushes before this are to be compacted without waiting for more.
@@ -100,7 +101,8 @@ pub struct Durable {
 pub enum ManifestChange {
     Redundancy(RedundancySetting),
     Target(Holders),
-    Degraded(bool),
+    #[serde(rename = "Degraded")]
+    HolderBehind(bool),
     /// If this is the segment being compacted, it replaces those within it.
     MarkDurable(SegmentId, Durable),
     Compact(SegmentId),
@@ -139,7 +141,7 @@ impl ManifestChange {
             }
             Self::Adopt(segment) => segment.id.flushes(),
             Self::Redundancy(_)
-            | Self::Degraded(_)
+            | Self::HolderBehind(_)
             | Self::Compact(_)
             | Self::CompactBefore(_)
             | Self::ArchiveEpoch(_)
@@ -327,7 +329,9 @@ impl Manifest {
                 (self.target, self.compacting) = (Some(target), None);
                 self.revision += 1;
             }
-            ManifestChange::Degraded(is_degraded) => self.is_degraded = is_degraded,
+            ManifestChange::HolderBehind(is_a_holder_behind) => {
+                self.is_a_holder_behind = is_a_holder_behind
+            }
             ManifestChange::MarkDurable(id, durable) if self.compacting == Some(id) => {
                 let inputs = self.places_of(id.flushes());
                 let compacted = Segment {
@@ -544,7 +548,7 @@ impl Manifest {
             ..self.redundancy
         };
         let holders = Holders::among(voters, redundancy.scheme, None);
-        (self.redundancy, self.is_degraded, self.archive_epoch) = (redundancy, false, 0);
+        (self.redundancy, self.is_a_holder_behind, self.archive_epoch) = (redundancy, false, 0);
         self.bad_objects.clear();
         self.apply(ManifestChange::Target(holders));
         while let Some(&Segment { id, .. }) = self.next_to_archive() {

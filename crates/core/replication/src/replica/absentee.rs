@@ -23,12 +23,12 @@ impl Replica {
         let is_heard = self
             .other_voters()
             .any(|it| it != absentee && are_linked(it, absentee));
-        let is_any_fenced = self
+        let is_any_barred = self
             .applied
             .membership
             .members()
-            .any(|it| self.is_fenced(it, 0));
-        if !is_heard && !is_any_fenced && !self.roster.removed.contains(&absentee) {
+            .any(|it| self.is_barred(it, 0));
+        if !is_heard && !is_any_barred && !self.roster.removed.contains(&absentee) {
             // Or it would keep the weight that it had.
             self.forget_follower(absentee);
             let mark = Command::MarkRecovered(absentee, AWAY, OnDisk::Same);
@@ -49,7 +49,7 @@ impl Replica {
             _ => None,
         };
         let (absentee, ticks) = leadership.absentee?;
-        // A mark that cannot be committed would fence it, and excuse nobody.
+        // A mark that cannot be committed would bar it, and excuse nobody.
         let is_committing = commit == last || commit > leadership.past_commits[1];
         (ticks >= AWAY_AFTER_TICKS && is_committing).then_some(absentee)
     }
@@ -67,8 +67,8 @@ impl Replica {
     }
 
     /// `marked_at` is the last mark that `server` has applied for itself, which shows that much to be committed.
-    pub(super) fn is_fenced(&self, server: ServerId, marked_at: Index) -> bool {
-        absence::is_fenced(
+    pub(super) fn is_barred(&self, server: ServerId, marked_at: Index) -> bool {
+        absence::is_barred(
             self.all_marks_for(server),
             self.applied.index.max(marked_at),
         )

@@ -181,7 +181,7 @@ impl Replica {
             let me = self.setup.me;
             let is_recovered = self.marked_at.is_some()
                 && !self.latest_mark().is_replaced(self.marks_for(me))
-                && !self.is_fenced(me, 0);
+                && !self.is_barred(me, 0);
             let disk = self.disk_of(me, self.setup.incarnation, self.recovery(), self.joined_at);
             newcomers.push((me, self.setup.incarnation, is_recovered, disk));
         }

@@ -123,7 +123,7 @@ impl Replica {
             _ => recovery,
         };
         let marked_at = resumed.map_or(mark.index, |it| it.root().index);
-        if self.is_fenced(server, marked_at) {
+        if self.is_barred(server, marked_at) {
             weight.min(RecoveryState::Recovering)
         } else {
             weight

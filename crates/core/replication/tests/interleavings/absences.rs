@@ -102,7 +102,7 @@ fn it_is_the_third_copy_once_two_others_are_removed() {
 }
 
 #[test]
-fn no_voter_is_fenced_for_a_short_silence_a_broken_link_or_a_lost_site() {
+fn no_voter_is_barred_for_a_short_silence_a_broken_link_or_a_lost_site() {
     for (heard, ticks, others_hear_it) in [
         (&FOUR[..], 25, false),
         (&FOUR, 100, true),

@@ -194,7 +194,7 @@ impl World {
         });
     }
 
-    /// The case that the fence exists for. A voter that was away returns to just two others, and is cut off again
+    /// The case that the bar exists for. A voter that was away returns to just two others, and is cut off again
     /// as they forget that.
     fn ambush_a_return(&mut self) {
         let mut voters = self.target();

@@ -228,9 +228,9 @@ impl Task {
         if !frees_room {
             // The others' whole copies wait for this piece, and ours of other segments may be waiting for their room.
             let frees_others =
-                !manifest.is_degraded && listed.is_some_and(|it| it.durable.is_none());
+                !manifest.is_a_holder_behind && listed.is_some_and(|it| it.durable.is_none());
             space.can_spare(bytes) || frees_others && space.can_give(bytes)
-        } else if manifest.is_degraded && space.level() < DiskLevel::Full {
+        } else if manifest.is_a_holder_behind && space.level() < DiskLevel::Full {
             // No mark will come until the absent holder does, so the piece is not worth being left behind for.
             space.after(bytes).level() < DiskLevel::Full
         } else {

@@ -231,10 +231,10 @@ pub(crate) struct PeerResponse {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum ResponseBody<Proof = Committed> {
+pub(crate) enum ResponseBody<Commit = Committed> {
     Verdicts {
         key_step: KeyStep,
-        verdicts: Vec<(u64, Verdict<Proof>)>,
+        verdicts: Vec<(u64, Verdict<Commit>)>,
         /// The longest of the leader's queues that these verdicts did not wait in. It limits the receiver's credit.
         #[serde(default, with = "directory::since_v2::hint")]
         lag_ms: u16,
@@ -479,7 +479,7 @@ impl ResponseBody {
 }
 
 impl ResponseBody<Uncommitted> {
-    pub fn committed(self, proof: Committed) -> ResponseBody {
+    pub fn committed(self, commit: Committed) -> ResponseBody {
         match self {
             Self::Verdicts {
                 key_step,
@@ -489,7 +489,7 @@ impl ResponseBody<Uncommitted> {
             } => {
                 let verdicts = verdicts
                     .into_iter()
-                    .map(|(id, verdict)| (id, verdict.committed(proof)));
+                    .map(|(id, verdict)| (id, verdict.committed(commit)));
                 ResponseBody::Verdicts {
                     key_step,
                     verdicts: verdicts.collect(),

@@ -122,18 +122,19 @@ pub(crate) enum Mail {
     Reply(bytes::Bytes),
 }
 
-/// Stands where the proof will go, in a verdict that its leader must still withhold. It cannot be encoded.
+/// Stands where [`Committed`] will go, in a verdict that its leader must still withhold. It cannot be encoded.
 #[derive(Clone, Copy)]
 pub(crate) struct Uncommitted;
 
 /// A leader decides on a `Verdict<Uncommitted>`. Only a `Verdict<Committed>` fits in a message or an ack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Verdict<Proof = Committed> {
+pub(crate) enum Verdict<Commit = Committed> {
     /// All up to `position` is committed. The packet's last `saved_now` reports were new.
     Saved {
         position: Position,
         saved_now: u8,
-        proof: Proof,
+        #[serde(rename = "proof")]
+        commit: Commit,
     },
     /// Reports between `next` and the packet's are missing.
     Gap {
@@ -162,7 +163,7 @@ pub(crate) enum Verdict<Proof = Committed> {
 }
 
 impl Verdict<Uncommitted> {
-    pub fn committed(self, proof: Committed) -> Verdict {
+    pub fn committed(self, commit: Committed) -> Verdict {
         match self {
             Self::Saved {
                 position,
@@ -171,7 +172,7 @@ impl Verdict<Uncommitted> {
             } => Verdict::Saved {
                 position,
                 saved_now,
-                proof,
+                commit,
             },
             Self::Gap { next } => Verdict::Gap { next },
             Self::Known {
@@ -192,7 +193,7 @@ impl Verdict<Uncommitted> {
     }
 }
 
-impl<Proof> Verdict<Proof> {
+impl<Commit> Verdict<Commit> {
     /// Vehicles get this only when a failover is overdue, or when routes are about to take them elsewhere.
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
 

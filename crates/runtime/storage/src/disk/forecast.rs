@@ -1,6 +1,6 @@
 //! How long a disk will last, from how its data directory has grown.
 //!
-//! Growth comes in steps and bursts: the log fills its files and is purged, flushes land, and compactions write
+//! Growth comes in steps and bursts: the log fills its files and is reclaimed, flushes land, and compactions write
 //! before they delete. Scaling up a few minutes of that gives any number at all. So there is a forecast only once
 //! a whole day has been watched, or a tenth of the remaining room has been seen to go.
 
@@ -126,7 +126,7 @@ mod tests {
     const GIB: f64 = (1 << 30) as f64;
 
     /// The forecast at each minute, for a disk whose history grows by `history`, from days to GiB. Its log
-    /// fills half a GiB and is purged every 100 minutes.
+    /// fills half a GiB and is reclaimed every 100 minutes.
     fn forecasts(room_gib: f64, days: f64, history: impl Fn(f64) -> f64) -> Vec<Forecast> {
         let mut growth = Growth::default();
         let forecast = |minute: u64| {

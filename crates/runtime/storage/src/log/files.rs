@@ -106,7 +106,7 @@ pub struct Files {
     pub usual_write_bytes: Arc<AtomicUsize>,
 }
 
-/// The files that the engine has purged and means to reuse. It offers no way to be rid of them, so a wipe deletes them
+/// The files that the engine has reclaimed and means to reuse. It offers no way to be rid of them, so a wipe deletes them
 /// without its knowledge, and it is given an empty file when it asks for one.
 #[derive(Default)]
 pub struct Spares {

@@ -26,7 +26,7 @@ use crate::{Failure, Tuning, disk::checksummed, error::is_unreadable, lock};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and marked durable.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
-const PURGE_ABOVE_FILES: u64 = 16;
+const RECLAIM_ABOVE_FILES: u64 = 16;
 
 /// The engine's name for what a wipe writes to fill a file. No log has it.
 const PADDING_GROUP: u64 = u64::MAX;
@@ -40,9 +40,9 @@ const HARD_STATE: &[u8] = b"hard state";
 pub struct Log {
     engine: Engine<Files>,
     files: Files,
-    /// A wipe writes and purges too, and the engine's own locks would stop a simulation.
+    /// A wipe writes and reclaims too, and the engine's own locks would stop a simulation.
     writing: Mutex<()>,
-    purging: Mutex<()>,
+    reclaiming: Mutex<()>,
 }
 
 struct Entries;
@@ -64,16 +64,16 @@ impl Log {
         files: Files,
     ) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
-        let purge_above_bytes = PURGE_ABOVE_FILES * tuning.log_file_bytes;
+        let reclaim_above_bytes = RECLAIM_ABOVE_FILES * tuning.log_file_bytes;
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.to_owned(),
             // Off: entries live for seconds, and the disk costs less than the CPU would.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(tuning.log_file_bytes),
             purge_threshold: ReadableSize(
-                (disk_bytes / 16).clamp(tuning.log_file_bytes, purge_above_bytes),
+                (disk_bytes / 16).clamp(tuning.log_file_bytes, reclaim_above_bytes),
             ),
-            enable_log_recycle: disk_bytes / 16 >= purge_above_bytes,
+            enable_log_recycle: disk_bytes / 16 >= reclaim_above_bytes,
             // Several would each replay some files, and their merge brings back entries that a later file overruled.
             recovery_threads: 1,
             ..Config::default()
@@ -85,7 +85,7 @@ impl Log {
             engine,
             files,
             writing: Mutex::default(),
-            purging: Mutex::default(),
+            reclaiming: Mutex::default(),
         })
     }
 
@@ -111,14 +111,14 @@ impl Log {
         self.files.fuse.check(Ok(()))
     }
 
-    fn purge(&self) -> Result<(), Failure> {
-        let _purging = lock(&self.purging);
+    fn reclaim(&self) -> Result<(), Failure> {
+        let _reclaiming = lock(&self.reclaiming);
         self.files.delete_spares_passed_over();
         // The engine caches the last block that each thread read by its place alone, and simulated servers
-        // share a thread. A simulation stands still during the purge, so the record must be free before it.
+        // share a thread. A simulation stands still during the reclaim, so the record must be free before it.
         self.record(|_| Ok(()))?;
-        let purge = || self.engine.purge_expired_files();
-        thread::with_fresh_locals(|| self.files.fuse.shield(purge)).map(drop)
+        let reclaim = || self.engine.purge_expired_files();
+        thread::with_fresh_locals(|| self.files.fuse.shield(reclaim)).map(drop)
     }
 }
 

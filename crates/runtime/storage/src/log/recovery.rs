@@ -167,7 +167,7 @@ impl Log {
         }
     }
 
-    /// Copies all that can be read of a log, past the first `kept` entries, to a file that no purge touches. They may be
+    /// Copies all that can be read of a log, past the first `kept` entries, to a file that no reclaim touches. They may be
     /// the last copies. Even if there are none, the file keeps a wipe waiting.
     fn set_aside_entries(&self, folder: &Path, id: LogId, kept: usize) -> Result<(), Failure> {
         let (engine, group) = (&self.engine, group_of(id));

@@ -1,6 +1,6 @@
 //! Leaves no dead entry anywhere in the log's files.
 //!
-//! The engine keeps dead entries in four places: the file that it is writing, older ones that it has yet to purge,
+//! The engine keeps dead entries in four places: the file that it is writing, older ones that it has yet to reclaim,
 //! its `rewrite` files, and the spare files that it will reuse. A quiet server could have them for years.
 
 use std::{
@@ -42,7 +42,7 @@ impl Log {
         {
             return Ok(false);
         }
-        let _purging = lock(&self.purging);
+        let _reclaiming = lock(&self.reclaiming);
         // A file that is reused keeps its old bytes beyond what has been written.
         self.files.shun_spares(true);
         let last = self.engine.file_span(LogQueue::Append).1;
@@ -68,13 +68,13 @@ impl Log {
 
     fn rewrite_through(&self, file: u64) -> Result<(), Failure> {
         let rewrite = || {
-            let purges = self.engine.purge_manager();
+            let manager = self.engine.purge_manager();
             // In this order, each live entry is copied once.
-            purges.must_rewrite_rewrite_queue();
-            purges.must_rewrite_append_queue(Some(file), None);
+            manager.must_rewrite_rewrite_queue();
+            manager.must_rewrite_append_queue(Some(file), None);
             Ok(())
         };
-        // As for a purge.
+        // As for a reclaim.
         self.record(|_| Ok(()))?;
         thread::with_fresh_locals(|| self.files.fuse.shield(rewrite))
     }

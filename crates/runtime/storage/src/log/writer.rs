@@ -22,14 +22,14 @@ pub struct LogWriter {
 impl LogWriter {
     pub fn start(log: Log, shared: &Arc<Shared>) -> Self {
         let (batches, waiting) = mpsc::channel();
-        let (purge, purges) = mpsc::sync_channel(1);
+        let (reclaim, reclaims) = mpsc::sync_channel(1);
         let mut threads = Threads::default();
         let writer = (Arc::new(log), shared.clone());
         let (log, shared) = writer.clone();
-        threads.spawn("purge", move || {
-            purges
+        threads.spawn("reclaim", move || {
+            reclaims
                 .iter()
-                .try_for_each(|()| log.purge())
+                .try_for_each(|()| log.reclaim())
                 .unwrap_or_else(|failure| shared.fail(failure));
         });
         let (log, shared) = writer.clone();
@@ -53,7 +53,7 @@ impl LogWriter {
         });
         let (log, shared) = writer;
         threads.spawn("log", move || {
-            keep_writing(&log, &shared, &waiting, recording, &purge)
+            keep_writing(&log, &shared, &waiting, recording, &reclaim)
                 .unwrap_or_else(|failure| shared.fail(failure));
         });
         Self {
@@ -102,12 +102,12 @@ fn keep_writing(
     shared: &Shared,
     waiting: &mpsc::Receiver<LogBatch>,
     (recorder, wake_recorder): (Arc<Recorder>, mpsc::SyncSender<()>),
-    purge: &mpsc::SyncSender<()>,
+    reclaim: &mpsc::SyncSender<()>,
 ) -> Result<(), Failure> {
     let file_bytes = shared.data_dir.tuning().log_file_bytes;
     let mut merged = raft_engine::LogBatch::default();
-    // As if a file had just filled, or a server that restarts often would never purge.
-    let mut bytes_since_purge = file_bytes;
+    // As if a file had just filled, or a server that restarts often would never reclaim.
+    let mut bytes_since_reclaim = file_bytes;
     while let Ok(first) = waiting.recv() {
         let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
         let mut has_move = false;
@@ -138,7 +138,7 @@ fn keep_writing(
         if has_move {
             wipe::note_move(shared);
         }
-        bytes_since_purge += shared.io_pacer.time_write(|| log.write(&mut merged))? as u64;
+        bytes_since_reclaim += shared.io_pacer.time_write(|| log.write(&mut merged))? as u64;
         if has_move {
             wipe::note_move(shared);
         }
@@ -153,12 +153,12 @@ fn keep_writing(
             false => recorder.record(log, shared)?,
         }
 
-        // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
+        // The engine copies a lingering entry forward on the tenth reclaim that it holds up. Reclaiming by
         // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.
         // But a disk that is short of space may see no more volume until some is freed.
-        if bytes_since_purge >= file_bytes || frees_entries && !shared.data_dir.has_room_for(0) {
-            bytes_since_purge = 0;
-            let _ = purge.try_send(());
+        if bytes_since_reclaim >= file_bytes || frees_entries && !shared.data_dir.has_room_for(0) {
+            bytes_since_reclaim = 0;
+            let _ = reclaim.try_send(());
         }
     }
     Ok(())

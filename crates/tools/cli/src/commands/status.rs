@@ -16,7 +16,7 @@ use crate::{
 
 /// Show the servers, the shards, and what needs attention
 ///
-/// The first word, and the exit code, is the verdict: healthy (0), unproven (3), degraded (4) or stalled (5).
+/// The first word, and the exit code, is the assessment: healthy (0), unproven (3), degraded (4) or stalled (5).
 /// With --wait it returns once the group is healthy, by evidence from after you asked.
 ///
 /// Under COPIES, (4) is a replica that is down or behind, and +7 one that is still being copied. SAVED,
@@ -66,7 +66,7 @@ impl Status {
             overview.render(self.all)
         };
         match io::stdout().write_all(page.as_bytes()) {
-            // A reader that wants only the first line must not turn the verdict into a success.
+            // A reader that wants only the first line must not turn the assessment into a success.
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(ExitCode::from(match overview.condition {
                 Condition::Healthy => 0,

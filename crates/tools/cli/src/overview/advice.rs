@@ -1,4 +1,4 @@
-//! Says what each of the verdict's doubts means, and what an operator can do about it. It judges nothing.
+//! Says what each of the assessment's doubts means, and what an operator can do about it. It judges nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

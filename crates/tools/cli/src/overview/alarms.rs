@@ -1,4 +1,4 @@
-//! What vehicles say that the group has lost. They may lie, so it is advice and changes no verdict.
+//! What vehicles say that the group has lost. They may lie, so it is advice and changes no assessment.
 
 use super::Overview;
 use crate::text;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use health::{Claim, Standing, Verdict};
+use health::{Assessment, Claim, Standing};
 use serde::Serialize;
 
 use super::Overview;
@@ -16,14 +16,14 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn of(claim: Claim, verdict: &Verdict) -> Self {
-        let waits = verdict
+    pub fn of(claim: Claim, assessment: &Assessment) -> Self {
+        let waits = assessment
             .doubts
             .iter()
             .filter(|doubt| doubt.claim == claim)
             .map(|doubt| doubt.known_within_s);
         Self {
-            standing: verdict.standing(claim),
+            standing: assessment.standing(claim),
             known_within_s: longest(waits),
         }
     }

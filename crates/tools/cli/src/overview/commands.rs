@@ -1,4 +1,4 @@
-//! Commands to vehicles that wait for an operator. Reports are not harmed, so it is advice and changes no verdict.
+//! Commands to vehicles that wait for an operator. Reports are not harmed, so it is advice and changes no assessment.
 
 use super::Overview;
 use crate::text;

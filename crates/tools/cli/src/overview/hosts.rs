@@ -1,4 +1,4 @@
-//! What servers' machines withhold from them. It changes no verdict, since the group works until a burst or a crash.
+//! What servers' machines withhold from them. It changes no assessment, since the group works until a burst or a crash.
 
 use std::collections::BTreeMap;
 

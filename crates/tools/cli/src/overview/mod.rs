@@ -1,5 +1,5 @@
 //! How the whole group is doing, put together from all who know a part: any one server for the logs,
-//! each server for itself, the router, and `up`. The `health` crate judges that, and this explains its verdict.
+//! each server for itself, the router, and `up`. The `health` crate judges that, and this explains its assessment.
 //! It is also the form of `status --json`.
 
 mod absence;
@@ -26,7 +26,7 @@ use std::{
 use api::{GroupStatus, Health, HistoryStatus, LogStatus, Scrub, ServerStatus};
 use authority::Paths;
 use directory::{Addresses, LogId, Member, REPLICAS, SPARE_REPLICAS, ServerId};
-use health::{Claim, Condition, Doubt, Outside, Role, Roles, Verdict};
+use health::{Assessment, Claim, Condition, Doubt, Outside, Role, Roles};
 use serde::Serialize;
 use wire::{Epoch, ShardId};
 
@@ -227,7 +227,7 @@ impl Overview {
                 .map(|it| it.id)
                 .collect()
         });
-        let verdict = Verdict::of(
+        let assessment = Assessment::of(
             &status,
             &Outside {
                 has_asked_each_server,
@@ -237,15 +237,22 @@ impl Overview {
         );
 
         let roles = Roles::of_group(&status);
-        let log = |id, seen| Log::new((id, roles.of(id)), seen, &status, verdict.condition_of(id));
+        let log = |id, seen| {
+            Log::new(
+                (id, roles.of(id)),
+                seen,
+                &status,
+                assessment.condition_of(id),
+            )
+        };
         let logs = status.logs.iter().map(|(id, seen)| log(*id, seen.as_ref()));
         let (control, shards): (Vec<_>, _) = logs.partition(|log| log.id == LogId::Control);
         let mut overview = Self {
-            condition: verdict.condition(),
+            condition: assessment.condition(),
             claims: Claim::ALL
-                .map(|claim| (claim, claims::Summary::of(claim, &verdict)))
+                .map(|claim| (claim, claims::Summary::of(claim, &assessment)))
                 .into(),
-            age_of_evidence: health::age_of_verdict(&status),
+            age_of_evidence: health::age_of_assessment(&status),
             advice: Vec::new(),
             host_notes: Vec::new(),
             keys_last_s: status
@@ -266,7 +273,7 @@ impl Overview {
             shards,
             signs_of_life,
             router,
-            doubts: verdict.doubts,
+            doubts: assessment.doubts,
             upgrade: health::Upgrade::of(&status),
             survival: crate::survival::Losses::of(&status.layout),
         };

@@ -1,4 +1,4 @@
-//! The overview as a page of text: the verdict first, and what to do last, where the eye ends up.
+//! The overview as a page of text: the assessment first, and what to do last, where the eye ends up.
 
 use std::{collections::BTreeSet, time::Duration};
 

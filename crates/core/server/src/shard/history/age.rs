@@ -204,7 +204,7 @@ fn lists_garbage_and_plans_that_are_kept_up_to_date_are_those_that_would_be_made
                         servers.swap(0, place);
                         ManifestChange::Target(Holders::among(servers, Redundancy::Coded, None))
                     }
-                    _ => ManifestChange::Degraded(rng.random()),
+                    _ => ManifestChange::HolderBehind(rng.random()),
                 }),
                 (22, _) if rng.random_ratio(1, 4) => drop(bench.heard.remove(&SERVERS[place])),
                 (23..28, _) => {

@@ -197,10 +197,12 @@ impl Coordinator {
                             .saturating_add(MAX_FLUSHES_BEHIND)
                             >= manifest.flushes()
                 };
-                let is_degraded = !target.iter().all(is_keeping_up);
+                let is_a_holder_behind = !target.iter().all(is_keeping_up);
                 let has_waited = view.now >= self.since + INVENTORY_TIMEOUT;
-                if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
-                    changes.push(ManifestChange::Degraded(is_degraded));
+                if is_a_holder_behind != manifest.is_a_holder_behind
+                    && (has_waited || !is_a_holder_behind)
+                {
+                    changes.push(ManifestChange::HolderBehind(is_a_holder_behind));
                 }
                 // An error is not damage, so only an operator gives up what a disk may yet give back.
                 let may_come_back = self.heard_from.iter().any(|it| it.has_read_errors);

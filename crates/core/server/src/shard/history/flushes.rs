@@ -115,7 +115,7 @@ impl Flushes {
         for place in 0..self.pending.len() {
             let is_overdue = is_disk_idle && self.wait_ends(place).is_some_and(|at| now >= at);
             // While a holder is away the wait is sure to run out, and one pass is less work than two.
-            let whole = is_overdue || manifest.is_degraded;
+            let whole = is_overdue || manifest.is_a_holder_behind;
             let has_room =
                 space.is_none_or(|space| !space.after(self.bytes_with(place)).is_exhausted());
             self.write(place, whole, has_room, manifest, local_pieces, jobs);

@@ -82,7 +82,7 @@ impl Leader {
         rpc: &mut Rpc,
         counters: &mut Counters,
     ) {
-        while let Some((withheld, proof)) = self.withheld.pop_committed(replica) {
+        while let Some((withheld, commit)) = self.withheld.pop_committed(replica) {
             if let Some(proposed_at) = withheld.proposed_at {
                 let took = cx.now.saturating_sub(proposed_at);
                 counters.latencies.commit.record(took);
@@ -93,7 +93,7 @@ impl Leader {
             self.changes.release(withheld.changes);
             for (requester, body) in withheld.responses {
                 self.withheld_count -= body.count();
-                rpc.respond(log, requester, body.committed(proof));
+                rpc.respond(log, requester, body.committed(commit));
             }
         }
     }

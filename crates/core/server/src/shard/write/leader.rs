@@ -6,7 +6,7 @@
 //!
 //! One rule makes that safe: **nothing is told to anyone until everything accepted before it has
 //! committed**, that is, until it is on three servers in two sites. The compiler checks it: a
-//! [`Verdict::Saved`] cannot be sent without the proof that the [`CommitQueue`] gives.
+//! [`Verdict::Saved`] cannot be sent without the `Committed` that the [`CommitQueue`] gives.
 //!
 //! This file judges packets. A [`Leader`] also proposes entries and releases their answers (`commit`), ends
 //! keys (`key_changes`), and does what servers and operators ask (`calls`).
@@ -448,7 +448,7 @@ impl Leader {
             Some(_) => Verdict::Saved {
                 position: session.position,
                 saved_now: new,
-                proof: Uncommitted,
+                commit: Uncommitted,
             },
             None => Verdict::Gap { next },
         }

@@ -10,7 +10,7 @@ use super::page::{Page, label, word};
 use crate::{clock, http::call::Snapshot};
 
 impl Page {
-    /// This server's share of the verdict that `wrenfield status` gives.
+    /// This server's share of the assessment that `wrenfield status` gives.
     pub fn claims(
         &self,
         Snapshot {

@@ -224,7 +224,7 @@ impl RepairPlan {
         };
         // It cannot be marked durable while a holder is away, so until then it needs whole copies.
         let needs_whole_copies =
-            manifest.is_degraded && segment.durable.is_none() && !rests_on_target;
+            manifest.is_a_holder_behind && segment.durable.is_none() && !rests_on_target;
         for (server, pieces) in wanted.iter() {
             if let Some(inventory) = inventories
                 .get(&server)

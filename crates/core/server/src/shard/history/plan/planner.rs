@@ -36,7 +36,7 @@ pub(in crate::shard::history) struct Planner {
 #[derive(Default, PartialEq)]
 struct Circumstances {
     revisions: Vec<u64>,
-    is_degraded: bool,
+    is_a_holder_behind: bool,
     voters: Vec<ServerId>,
 }
 
@@ -132,7 +132,7 @@ impl Planner {
         let revisions = inventories.values().map(|it| it.state.revision);
         let circumstances = Circumstances {
             revisions: revisions.chain([manifest.revision]).collect(),
-            is_degraded: manifest.is_degraded,
+            is_a_holder_behind: manifest.is_a_holder_behind,
             voters: voters.into(),
         };
         if circumstances != self.circumstances {

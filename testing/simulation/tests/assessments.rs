@@ -1,4 +1,4 @@
-//! What `status` says, in cases that the storms seldom draw. Each is also held to the storms' check of verdicts.
+//! What `status` says, in cases that the storms seldom draw. Each is also held to the storms' check of assessments.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ fn healthy() -> World {
             ..Shape::calm(5, 1, 1)
         },
     );
-    world.check_verdicts();
+    world.check_assessments();
     world.push_reports(0, 500);
     world.run_until_acked(seconds(20));
     world.run_until_whole(seconds(20));
@@ -86,11 +86,15 @@ fn a_disk_that_cannot_be_read_back_after_a_crash_leaves_redundancy_unproven() {
     world.inflict(Fault::Restart(server, OnDisk::Kept));
     world.run_for(seconds(15));
 
-    let verdict = world.verdict();
-    assert_eq!(verdict.condition(), Condition::Unproven, "{verdict:?}");
-    assert_eq!(verdict.standing(Claim::Redundancy), Standing::Unproven);
+    let assessment = world.assessment();
+    assert_eq!(
+        assessment.condition(),
+        Condition::Unproven,
+        "{assessment:?}"
+    );
+    assert_eq!(assessment.standing(Claim::Redundancy), Standing::Unproven);
     assert!(
-        verdict
+        assessment
             .doubts
             .iter()
             .all(|it| it.reason == Reason::Unverified(server) && it.known_within_s.is_some())
@@ -112,9 +116,9 @@ fn a_surge_that_the_disks_cannot_keep_up_with_is_not_a_stall() {
     let mut has_delayed_backlogs = false;
     for _ in 0..90 {
         world.run_for(seconds(1));
-        let verdict = world.verdict();
-        assert_ne!(verdict.condition(), Condition::Stalled, "{verdict:?}");
-        has_delayed_backlogs |= verdict
+        let assessment = world.assessment();
+        assert_ne!(assessment.condition(), Condition::Stalled, "{assessment:?}");
+        has_delayed_backlogs |= assessment
             .doubts
             .iter()
             .any(|it| it.reason == Reason::BacklogsDelayed);
@@ -141,10 +145,10 @@ fn a_shard_whose_flushes_all_hang_is_stalled_although_it_commits() {
     world.push_reports(0, 2000);
 
     world.run_for(seconds(10));
-    assert!(world.verdict().condition() >= Condition::Degraded);
+    assert!(world.assessment().condition() >= Condition::Degraded);
     world.run_for(seconds(30));
-    let verdict = world.verdict();
-    assert_eq!(verdict.condition(), Condition::Stalled, "{verdict:?}");
+    let assessment = world.assessment();
+    assert_eq!(assessment.condition(), Condition::Stalled, "{assessment:?}");
 
     world
         .servers()

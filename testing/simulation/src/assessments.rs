@@ -10,7 +10,7 @@ use std::{
 };
 
 use directory::{LogId, Phase, REPLICAS, SPARE_REPLICAS, ServerId};
-use health::{Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing, Verdict};
+use health::{Assessment, Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing};
 use rand::{Rng, seq::IteratorRandom};
 use server::{GroupStatus, Request, Rollback, Start};
 use wire::{SessionId, ShardId};
@@ -25,7 +25,7 @@ const MAX_UNANSWERED_DATAGRAMS: usize = 6;
 const ACKED_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
-pub(crate) struct Verdicts {
+pub(crate) struct Assessments {
     /// `None` while nobody is looking.
     next_look: Option<Duration>,
     last_fault_at: Duration,
@@ -33,7 +33,7 @@ pub(crate) struct Verdicts {
     damaged_in: BTreeMap<ServerId, u32>,
     /// When the last look began that found the group healthy, by evidence from after every fault.
     healthy_at: Option<Duration>,
-    last: Option<Verdict>,
+    last: Option<Assessment>,
     /// What `healthy` has promised, and no later fault has excused.
     acks_owed: BTreeMap<usize, AckOwed>,
     query_owed: Option<(Duration, SessionId, Start)>,
@@ -53,7 +53,7 @@ struct AckOwed {
     datagrams: usize,
 }
 
-impl Verdicts {
+impl Assessments {
     /// Call at each fault, and when a disk fails, which may be long after the damage or the fault that it meets.
     pub fn excuse_until(&mut self, now: Duration) {
         (self.last_fault_at, self.query_owed) = (now, None);
@@ -61,7 +61,7 @@ impl Verdicts {
     }
 }
 
-/// Whether it could make a true verdict false. A kind that is not listed could.
+/// Whether it could make a true assessment false. A kind that is not listed could.
 fn can_do_harm(fault: &Fault) -> bool {
     match fault {
         Fault::Spray(_) | Fault::Flap | Fault::Backlog(..) | Fault::Reboot(_) => false,
@@ -111,49 +111,51 @@ fn alarms_raised_by(fault: &Fault) -> &'static [Reason] {
 }
 
 impl World {
-    /// From now on, a verdict that is untrue panics.
-    pub fn check_verdicts(&mut self) {
-        self.verdicts.next_look = Some(self.now());
+    /// From now on, an assessment that is untrue panics.
+    pub fn check_assessments(&mut self) {
+        self.assessments.next_look = Some(self.now());
     }
 
     /// What `status` would say now.
-    pub fn verdict(&mut self) -> Verdict {
-        Verdict::of(&self.status(), &Outside::default())
+    pub fn assessment(&mut self) -> Assessment {
+        Assessment::of(&self.status(), &Outside::default())
     }
 
-    /// A verdict that was never `healthy` would be true, and useless.
+    /// An assessment that was never `healthy` would be true, and useless.
     pub fn run_until_called_healthy(&mut self, limit: Duration) {
         let began = self.now();
-        self.run_until(limit, |World { verdicts, .. }| {
-            (verdicts.healthy_at < Some(began))
-                .then(|| format!("status still says {:?}", verdicts.last))
+        self.run_until(limit, |World { assessments, .. }| {
+            (assessments.healthy_at < Some(began))
+                .then(|| format!("status still says {:?}", assessments.last))
         });
     }
 
-    pub(crate) fn excuse_verdicts(&mut self, fault: &Fault) {
+    pub(crate) fn excuse_assessments(&mut self, fault: &Fault) {
         if can_do_harm(fault) {
-            self.verdicts.excuse_until(self.event_queue.now);
+            self.assessments.excuse_until(self.event_queue.now);
         }
-        self.verdicts.explained.extend(alarms_raised_by(fault));
+        self.assessments.explained.extend(alarms_raised_by(fault));
         // A listing finds a deleted file, so that needs no read.
         if let Fault::DamageFile(id, _, damage) = fault
             && *damage != Damage::Delete
         {
-            self.verdicts.damaged_in.insert(*id, self.machines[id].life);
+            self.assessments
+                .damaged_in
+                .insert(*id, self.machines[id].life);
         }
     }
 
     pub(crate) fn look_at_status(&mut self) {
         let now = self.now();
-        let Some(next_look) = self.verdicts.next_look else {
+        let Some(next_look) = self.assessments.next_look else {
             return;
         };
         if now >= next_look {
-            self.verdicts.next_look = Some(now + LOOK_INTERVAL);
-            self.ask(Request::Status, Purpose::Verdict { asked_at: now });
+            self.assessments.next_look = Some(now + LOOK_INTERVAL);
+            self.ask(Request::Status, Purpose::Assessment { asked_at: now });
             self.collect_acks();
         }
-        if let Some((since, session, start)) = self.verdicts.query_owed {
+        if let Some((since, session, start)) = self.assessments.query_owed {
             assert!(
                 now < since + SERVED_WITHIN,
                 "healthy at {since:?}, but {session} cannot be read {start:?}"
@@ -163,16 +165,21 @@ impl World {
     }
 
     pub(crate) fn on_query_answered(&mut self, session: SessionId, start: Start) {
-        self.verdicts
+        self.assessments
             .query_owed
             .take_if(|(_, owed, from)| (*owed, *from) == (session, start));
     }
 
-    pub(crate) fn on_verdict(&mut self, asked_at: Duration, status: &GroupStatus) {
-        let mut verdict = Verdict::of(status, &Outside::default());
-        for doubt in verdict.doubts.iter().filter(|_| self.verdicts.is_storm) {
+    pub(crate) fn on_assessment(&mut self, asked_at: Duration, status: &GroupStatus) {
+        let mut assessment = Assessment::of(status, &Outside::default());
+        for doubt in assessment
+            .doubts
+            .iter()
+            .filter(|_| self.assessments.is_storm)
+        {
             assert!(
-                !ALARMS.contains(&doubt.reason) || self.verdicts.explained.contains(&doubt.reason),
+                !ALARMS.contains(&doubt.reason)
+                    || self.assessments.explained.contains(&doubt.reason),
                 "status says {doubt:?}, which no fault explains"
             );
         }
@@ -180,26 +187,26 @@ impl World {
         let signs = (status.logs.iter()).filter_map(|(_, seen)| seen.as_ref()?.rolled_back);
         let sign = signs.max().filter(|it| *it != Rollback::Unchecked);
         assert!(
-            sign.is_none() || !self.verdicts.is_storm,
+            sign.is_none() || !self.assessments.is_storm,
             "the group has not gone back to a copy, but status says {sign:?}"
         );
         // Most storms that step clocks leave some wrong, and every other claim must be true even so.
-        verdict
+        assessment
             .doubts
             .retain(|doubt| doubt.reason != Reason::ClockWrong);
         // Nothing can know that a flush would hang until one is tried. It is enough that `status` then says so in time.
-        if verdict
+        if assessment
             .doubts
             .iter()
             .any(|doubt| doubt.reason == Reason::BacklogsDelayed)
         {
-            self.verdicts.acks_owed.clear();
+            self.assessments.acks_owed.clear();
         }
-        let last_fault_at = self.verdicts.last_fault_at;
+        let last_fault_at = self.assessments.last_fault_at;
         let is_fresh = |age: Duration| last_fault_at + age <= asked_at;
 
         if is_fresh(health::age_of_objections(status, Removal::Wipe)) {
-            if verdict.standing(Claim::Redundancy) == Standing::Holds {
+            if assessment.standing(Claim::Redundancy) == Standing::Holds {
                 self.trace(format_args!("status says that any two disks may be lost"));
                 self.check_voters(status);
                 self.check_spare_disks(status, |_| true, SPARE_REPLICAS);
@@ -210,17 +217,22 @@ impl World {
         if is_fresh(health::age_of_objections(status, Removal::Stop)) {
             self.check_safe_to_stop(status);
         }
-        let fork = verdict.doubts.iter().find(|it| it.reason == Reason::Forked);
+        let fork = assessment
+            .doubts
+            .iter()
+            .find(|it| it.reason == Reason::Forked);
         assert!(
-            fork.is_none() || !self.verdicts.is_storm || self.verdicts.may_fork,
+            fork.is_none() || !self.assessments.is_storm || self.assessments.may_fork,
             "no former voter has been revived, but status says {fork:?}"
         );
-        if verdict.condition() == Condition::Healthy && is_fresh(health::age_of_verdict(status)) {
-            self.verdicts.healthy_at = Some(asked_at);
-            self.verdicts.healthy_looks += 1;
+        if assessment.condition() == Condition::Healthy
+            && is_fresh(health::age_of_assessment(status))
+        {
+            self.assessments.healthy_at = Some(asked_at);
+            self.assessments.healthy_looks += 1;
             self.expect_service();
         }
-        self.verdicts.last = Some(verdict);
+        self.assessments.last = Some(assessment);
     }
 
     /// With fewer, the loss of two disks would stop a log even if it lost nothing.
@@ -315,7 +327,7 @@ impl World {
                 && !self.gone.contains(id)
         };
         let excused = self
-            .verdicts
+            .assessments
             .damaged_in
             .iter()
             .filter(may_hide_damage)
@@ -334,7 +346,7 @@ impl World {
         for (index, van) in self.fleet.iter().enumerate() {
             let acked = self.promises.acked(van.vehicle.session());
             if acked < van.due && since >= van.offline_until && !self.revoked.contains(&index) {
-                self.verdicts.acks_owed.entry(index).or_insert(AckOwed {
+                self.assessments.acks_owed.entry(index).or_insert(AckOwed {
                     since,
                     acked,
                     datagrams,
@@ -348,7 +360,7 @@ impl World {
             .choose(&mut self.rng)
         {
             let start = Start::From(self.rng.random_range(0..=self.promises.acked(session)));
-            self.verdicts
+            self.assessments
                 .query_owed
                 .get_or_insert((since, session, start));
         }
@@ -356,13 +368,13 @@ impl World {
 
     fn collect_acks(&mut self) {
         let Self {
-            verdicts,
+            assessments,
             promises,
             fleet,
             event_queue,
             ..
         } = self;
-        verdicts
+        assessments
             .acks_owed
             .retain(|&index, owed| promises.acked(fleet[index].vehicle.session()) == owed.acked);
         for (
@@ -370,7 +382,7 @@ impl World {
             AckOwed {
                 since, datagrams, ..
             },
-        ) in &verdicts.acks_owed
+        ) in &assessments.acks_owed
         {
             let sent = promises.captured[*datagrams..]
                 .iter()
