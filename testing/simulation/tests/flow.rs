@@ -106,6 +106,39 @@ fn backlogs_that_claim_to_be_fresh_gain_little() {
     assert!(backlog(5, 400_000, World::push_reports) <= 2 * FRESH_WAIT);
 }
 
+/// Bug 701. Syncs that vary pass for lag, so the gate has the fewest places, and passes a few packets a second.
+#[test]
+fn no_backlog_keeps_another_out_of_a_slow_path() {
+    const AWAY: [usize; 3] = [3, 7, 11];
+    for seed in 0..8 {
+        let shape = Shape {
+            longest_sync_ms: 60,
+            flush_bytes: 4 << 10,
+            delay_a_site: Duration::from_millis(12),
+            ..Shape::calm(SITES.into(), 1, 12)
+        };
+        let mut world = reporting_as(seed, shape);
+        for index in AWAY {
+            world.route_to(index, ServerId(1));
+            world.inflict(Fault::Backlog(index, 4000));
+            world.run_for(seconds(1));
+        }
+
+        let mut progress = AWAY.map(|index| (index, 0, world.now()));
+        let mut longest = Duration::ZERO;
+        for _ in 0..200 {
+            world.run_for(Duration::from_millis(100));
+            for (index, acked, at) in &mut progress {
+                longest = longest.max(world.now() - *at);
+                if world.acked(*index) > *acked {
+                    (*acked, *at) = (world.acked(*index), world.now());
+                }
+            }
+        }
+        assert!(longest <= seconds(3), "seed {seed}: none for {longest:?}");
+    }
+}
+
 #[test]
 fn fresh_reports_do_not_wait_for_a_disk_to_be_rebuilt_or_a_log_to_catch_up() {
     for flush_bytes in [512 << 10, 32 << 20] {

@@ -20,6 +20,9 @@ const PACKETS_A_PLACE: usize = 8;
 
 /// By now a vehicle would send its packets again, so it is better told to wait.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+/// However full it is, a gate lets in another vehicle this often. On a slow path, those that it is serving would
+/// otherwise keep every place for minutes. If the queue then grows too long, it is they who are sent away.
+const NEWCOMER_EVERY: Duration = Duration::from_millis(500);
 
 /// What sets one class ahead of another.
 #[derive(Clone, Copy)]
@@ -65,6 +68,8 @@ pub(crate) struct Gate {
     turns: VecDeque<SessionId>,
     packets: usize,
     hurried: Option<SessionId>,
+    /// See [`NEWCOMER_EVERY`].
+    newcomer_due: Duration,
 }
 
 impl Gate {
@@ -78,6 +83,7 @@ impl Gate {
             turns: VecDeque::new(),
             packets: 0,
             hurried: None,
+            newcomer_due: Duration::ZERO,
         }
     }
 
@@ -87,8 +93,31 @@ impl Gate {
         (self.credit).on_answer(sent_at, reported_lag.mul_f64(scale), now);
     }
 
-    /// Whether a packet may come in. One that `continues` is the next from a vehicle that is being served.
-    pub fn has_room(&self, continues: bool, now: Duration) -> bool {
+    /// Takes a packet, or says how long its vehicle should wait. It has a `streak` if it is the next from a vehicle
+    /// that is being served.
+    pub fn admit(
+        &mut self,
+        session: SessionId,
+        streak: Option<u8>,
+        has_memory: bool,
+        now: Duration,
+    ) -> Result<(), Duration> {
+        // When its streak wraps, a vehicle needs a place as a newcomer does. So a quick path changes hands more often.
+        let continues =
+            streak.is_some_and(|it| it > 0 || self.waitlist.has_stood_for(now).is_zero());
+        let fits = self.is_open(now) || has_memory && self.has_room(continues, now);
+        let is_due = has_memory && now >= self.newcomer_due && !self.holds(session);
+        if !(fits || is_due) {
+            return Err(self.waitlist.join(session, now));
+        }
+        if !(fits && continues) {
+            self.waitlist.on_admitted(now);
+            self.newcomer_due = now + NEWCOMER_EVERY;
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, continues: bool, now: Duration) -> bool {
         let next = self.turns.front().and_then(|it| self.queues[it].front());
         if next.is_some_and(|(came, ..)| now >= *came + LONGEST_WAIT) {
             return false;
@@ -102,7 +131,7 @@ impl Gate {
         }
     }
 
-    pub fn is_open(&self, now: Duration) -> bool {
+    fn is_open(&self, now: Duration) -> bool {
         self.packets == 0 && self.credit.left(now) > 0
     }
 
@@ -224,6 +253,19 @@ mod tests {
         let gate = gate_with(&[1; 20]);
         assert!(gate.has_room(true, Duration::ZERO) && !gate.has_room(false, Duration::ZERO));
         assert!(!gate.has_room(true, LONGEST_WAIT));
+    }
+
+    /// Bug 701.
+    #[test]
+    fn a_full_gate_lets_in_one_more_vehicle_twice_a_second() {
+        let mut gate = gate_with(&[1; 200]);
+        let mut admits = |session, ms| {
+            let now = Duration::from_millis(ms);
+            gate.admit(SessionId(session), None, true, now).is_ok()
+        };
+        let tries = [(1, 0), (2, 0), (3, 499), (3, 500), (4, 2000), (5, 2000)];
+        let admitted = tries.map(|(session, ms)| admits(session, ms));
+        assert_eq!(admitted, [false, true, false, true, true, false]);
     }
 
     #[test]

@@ -63,8 +63,7 @@ impl Lanes {
         [Class::CatchingUp, Class::Backlog].into_iter().find(holds)
     }
 
-    /// Takes a packet that must pass `gate`, or says how long its vehicle should wait. It has a `streak` if it is the
-    /// next from a vehicle that is being served.
+    /// See [`Gate::admit`](crate::overload::Gate::admit).
     pub fn admit(
         &mut self,
         (shard, gate): (ShardId, usize),
@@ -73,17 +72,7 @@ impl Lanes {
         now: Duration,
     ) -> Result<(), Duration> {
         let has_memory = self.queued_packets < MAX_QUEUED_PACKETS;
-        let gate = &mut self.of(shard, now).gates[gate];
-        // When its streak wraps, a vehicle needs a place as a newcomer does. So no backlog keeps others out for good.
-        let continues =
-            streak.is_some_and(|it| it > 0 || gate.waitlist.has_stood_for(now).is_zero());
-        if !(gate.is_open(now) || has_memory && gate.has_room(continues, now)) {
-            return Err(gate.waitlist.join(session, now));
-        }
-        if !continues {
-            gate.waitlist.on_admitted(now);
-        }
-        Ok(())
+        self.of(shard, now).gates[gate].admit(session, streak, has_memory, now)
     }
 
     /// The loop has refused a fresh packet. The time that this saves goes to packets that have more reports for it.
