@@ -226,6 +226,10 @@ impl Credit {
         }
     }
 
+    fn target_for_path(&self) -> Duration {
+        self.target.max(varies_by(self.base))
+    }
+
     fn end_round(&mut self, round: &Round, now: Duration) {
         let is_first = self.base == Duration::MAX;
         self.base = self.base.min(round.round_trip);
@@ -234,7 +238,7 @@ impl Credit {
         }
         let lag = (round.round_trip - self.base).max(round.reported_lag);
         let (last_lag, _) = std::mem::replace(&mut self.last, (lag, now));
-        let target = self.target.max(varies_by(self.base));
+        let target = self.target_for_path();
         if lag <= target / 4 {
             (self.near_base_at, self.rest) = (now, None);
         }
@@ -257,7 +261,7 @@ impl Credit {
                 };
                 (self.base, self.near_base_at, self.rest) = (most.min(*least), now, None);
                 // Whatever cut its credit, that was not a queue of its making.
-                if lag > 2 * target && round.reported_lag <= target {
+                if lag > 2 * target && round.reported_lag <= self.target_for_path() {
                     self.limit = self.limit.max(self.unproven_limit());
                 }
             }
@@ -402,6 +406,15 @@ mod tests {
         let distance = |second| if second < 20 { 20 * MS } else { 220 * MS };
         let seconds = run(2, 80, |_| 1_000_000, distance);
         assert!(use_of(&seconds[45..], 1_000_000) > 0.85, "{seconds:?}");
+    }
+
+    /// Bug 730. Followers on such disks lag by a part of a sync, which is little beside the new round trip.
+    #[test]
+    fn a_path_whose_syncs_have_become_slow_gets_the_credit_for_them_at_once() {
+        let mut credit = Credit::new(BULK_LAG, STEP).through_syncs();
+        credit.on_answer(Duration::ZERO, Duration::ZERO, 20 * MS);
+        (1..=3).for_each(|nth| credit.on_answer(nth * 2400 * MS, 900 * MS, (nth + 1) * 2400 * MS));
+        assert!(credit.limit() > 100 * STEP, "{}", credit.limit());
     }
 
     #[test]
