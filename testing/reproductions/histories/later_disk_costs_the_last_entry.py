@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from erasure_rig import files_with, query, secrets, send
 from group import verdict
-from restore_rig import Fleet
+from restore_rig import Fleet, wait_for
 
 
 def lose_and_restore():
@@ -25,6 +25,10 @@ def lose_and_restore():
     with ThreadPoolExecutor(len(vans)) as pool:
         for van, last in zip(vans, pool.map(lambda van: send(group, van, secrets(1)), vans), strict=True):
             copied[van] += last
+    if "two" in sys.argv:
+        # An ack needs only three servers, which may have been the others.
+        two = group.data(1), group.data(2)
+        wait_for("the last reports", lambda: all(files_with(it[-1:], *two) for it in copied.values()))
     group.take_snapshots_while_running()
     for van in vans:
         send(group, van, secrets(5))
@@ -34,12 +38,6 @@ def lose_and_restore():
     group.start(*group.copied)
     group.await_health()
     disks = [f"{group.root}/copy{it}" for it in group.copied[: 2 if "two" in sys.argv else 5]]
-    if "two" in sys.argv:
-        # An ack needs only three servers, which may have been the others.
-        absent = [van for van in vans if not files_with(copied[van][-1:], *disks)]
-        print("neither snapshot has the last report of", absent)
-        for van in absent:
-            copied[van].pop()
     group.must_restore(disks=disks + [group.data(5)] * ("control" not in sys.argv))
     short = [van for van in vans if query(group, van, "--skip-lost")[: len(copied[van])] != copied[van]]
     group.close()

@@ -1,10 +1,15 @@
 """Every clock at a restore is slow: the operator's, the store's and the new servers'. A read by date of an acknowledged, lost report
 must be refused or flagged at each step: before its van is heard, afterwards, and once the clocks have been mended.
 
-The old servers' clocks are put forward after the last backup, which stands for time that has passed."""
+The old servers' clocks are put forward after the last backup, which stands for time that has passed.
+
+refusal: an export must be refused, and not only flagged, while the clocks are still slow. Nothing can know that they are."""
 
 import json
+import sys
 import time
+
+import pyarrow.parquet as parquet
 
 from group import is_refused, verdict
 from restore_rig import Fleet, Restored, wait_for
@@ -35,11 +40,28 @@ new.found()
 span, short = ("--since", since, "--until", until), []
 if "--skip-lost" not in str(new.query("van", *span)[1]):
     short.append("before the van is heard")
+if "refusal" in sys.argv:
+    done = new.run("export", f"{new.root}/span.parquet", *span)
+    verdict(not is_refused(done, "--skip-lost"), f"the export said {done.stdout + done.stderr}")
 time.sleep(1)
 assert new.report("van", ["new"], home=old, patience=60)
 if "incomplete" not in new.run("query", "van", *span).stderr:
     short.append("once it is heard")
+
+
+def flags_of_an_export():
+    new.must("export", file := f"{new.root}/flagged.parquet", *span)
+    return set(parquet.read_metadata(file).metadata or [])
+
+
+if flags_of_an_export() != {b"perhaps_incomplete", b"follows_loss_ms"}:
+    short.append("in an export's file")
 new.must("clear-alarm", "--all")
+if flags_of_an_export() != {b"follows_loss_ms"}:
+    short.append("in an export's file with no alarm")
+for command in ("query", "van"), ("feed",), ("export", f"{new.root}/span.parquet"):
+    if "If every clock was slow" not in new.run(*command, "--since", since).stderr:
+        short.append(f"in a {command[0]} with no alarm")
 
 
 def is_mended():

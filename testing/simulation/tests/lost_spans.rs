@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use directory::{Archive, GroupVersion, Redundancy, ServerId, SiteId};
 use keys::{GroupTime, WallTime};
-use server::{Answer, Cursor, FeedPage, Query, Refusal, Request};
+use server::{Answer, Cursor, FeedPage, Loss, Query, Refusal, Request};
 use wrenfield_simulation::{Fault, Shape, SplitStep, StoreFault, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -127,6 +127,68 @@ fn snapshots_that_served_and_stopped_again_before_their_restore_refuse_what_they
     let later = report(&mut world);
     let refused = [kept, lost, later].map(|date| is_refused(&mut world, date));
     assert_eq!(refused, [false, true, false]);
+    // Bug 750.
+    let listed =
+        [kept, lost, later].map(|date| is_among_the_tables_gaps(&world, date, Loss::RolledBack));
+    assert_eq!(listed, refused);
+}
+
+fn is_among_the_tables_gaps(world: &World, date: WallTime, why: Loss) -> bool {
+    let (backups, session) = (world.backups(), world.session_of(0));
+    let losses = server::losses_at(backups.iter().map(|(id, it)| (*id, &it.checkpoint)));
+    losses.unwrap().iter().any(|(it, loss)| {
+        *loss == why
+            && (it.first_session..=it.last_session).contains(&session)
+            && (it.from..it.until).contains(&date)
+    })
+}
+
+/// The end of the loss that a query and the feed from `since` say that they follow. They must agree.
+fn loss_before(world: &mut World, since: WallTime) -> Option<WallTime> {
+    let query = world.read(Query::Between {
+        session: world.session_of(0),
+        since,
+        until: WallTime(since.0 + 1000),
+        after: GroupTime(0),
+    });
+    let feed = world.read(Query::feed(Cursor::since(world.shard_of(0), since), 1));
+    let (Ok(Answer::Span(span)), Ok(Answer::Feed(page))) = (query, feed) else {
+        panic!("a read from {since:?} was refused")
+    };
+    assert_eq!(
+        span.follows_loss,
+        page.flagged.and_then(|it| it.follows_loss)
+    );
+    span.follows_loss
+}
+
+/// Bug 650.
+#[test]
+fn with_every_clock_slow_a_read_of_the_lost_dates_is_flagged_even_once_alarms_are_cleared() {
+    let mut world = group(4);
+    world.set_archive(Archive::new("lake".into(), 3));
+    report(&mut world);
+    let backups = world.backups();
+    world.run_for(2 * TIMEOUT);
+    let lost = report(&mut world);
+    let new = world.restore_by_a_slow_clock(backups, 2 * TIMEOUT);
+    for id in world.servers() {
+        world.inflict(Fault::WallClock(id, -120));
+    }
+    world.start_new_group(new);
+    world.run_until_whole(TIMEOUT);
+
+    report(&mut world);
+    let end = loss_before(&mut world, lost).expect("it is flagged");
+    assert!(is_among_the_tables_gaps(&world, lost, Loss::Alarm));
+    world.command(Request::ClearAlarms(None));
+    world.run_until_commands_are_done();
+    split(&mut world);
+    assert_eq!(loss_before(&mut world, lost), Some(end));
+    assert_eq!(
+        loss_before(&mut world, WallTime(end.0 + 31 * 86_400_000)),
+        None
+    );
 }
 
 /// Bug 455. Until the upgrade is finalised, a child cannot be handed its parent's spans.

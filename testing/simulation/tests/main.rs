@@ -25,6 +25,7 @@ mod healing;
 mod history;
 mod hung_disks;
 mod large_groups;
+mod last_batches;
 mod late_commands;
 mod lies;
 mod lost_spans;

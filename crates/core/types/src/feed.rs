@@ -196,18 +196,28 @@ pub struct FeedPage {
     pub history_starts: WallTime,
     /// Of the vehicles whose reports these are, if the reader asked for them.
     pub names: Option<Box<Names>>,
-    /// A shard that has split flags nothing, since its children have taken over its alarms.
+    /// A shard that has split flags no session, since its children have taken over its alarms.
     #[serde(default, with = "directory::since_v2::hint")]
     pub flagged: Option<Box<Flagged>>,
 }
 
-/// A shard's sessions that are [perhaps incomplete](crate::Summary::perhaps_incomplete), if it has any.
+/// Why a page may lack reports that were acknowledged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Flagged {
-    /// How many vehicles have raised an alarm there.
+    /// How many of the shard's vehicles have raised an alarm, and so are [perhaps incomplete](crate::Summary::perhaps_incomplete).
     pub alarms: u64,
     /// Those that have reports in the page.
     pub sessions: BTreeSet<SessionId>,
+    /// The read began at a date soon after this one, at which a restore's lost span ends. If every clock at that restore
+    /// was slow, some of the lost reports belong in it.
+    pub follows_loss: Option<WallTime>,
+}
+
+impl Flagged {
+    /// As [`FeedPage::flagged`] has it.
+    pub fn if_any(self) -> Option<Box<Self>> {
+        (self != Self::default()).then(|| Box::new(self))
+    }
 }
 
 impl FeedPage {

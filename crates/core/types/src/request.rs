@@ -292,6 +292,9 @@ pub struct Span {
     pub from: GroupTime,
     /// The run ends before the first report that has this position or a later one.
     pub until: GroupTime,
+    /// See [`Flagged::follows_loss`](crate::Flagged::follows_loss).
+    #[serde(default, with = "since_v2::hint")]
+    pub follows_loss: Option<WallTime>,
 }
 
 /// Consecutive reports of one session.

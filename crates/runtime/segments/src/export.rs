@@ -93,6 +93,12 @@ impl<W: Write + Send> Export<W> {
         }
     }
 
+    /// Adds to the file's metadata.
+    pub fn annotate(&mut self, key: &str, value: impl ToString) {
+        let pair = parquet::file::metadata::KeyValue::new(key.into(), value.to_string());
+        self.parquet.append_key_value_metadata(pair);
+    }
+
     pub fn finish(mut self) -> Result<W> {
         if !self.seqs.is_empty() {
             self.write_row_group()?;

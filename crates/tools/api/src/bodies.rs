@@ -73,6 +73,13 @@ pub struct Page {
     /// The session may lack reports that were acknowledged. Its [`Summary`](types::Summary) says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub perhaps_incomplete: bool,
+    /// See [`Flagged::follows_loss`](types::Flagged::follows_loss).
+    #[serde(
+        rename = "follows_loss_ms",
+        default,
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub follows_loss: Option<WallTime>,
 }
 
 /// One saved report of a session.
@@ -105,6 +112,7 @@ impl From<types::Page> for Page {
             kept_from: page.kept_from,
             erased: page.erased,
             perhaps_incomplete: page.perhaps_incomplete,
+            follows_loss: None,
         }
     }
 }

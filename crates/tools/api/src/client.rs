@@ -906,6 +906,7 @@ mod tests {
             kept_from: None,
             erased: false,
             perhaps_incomplete: false,
+            follows_loss: None,
         }
     }
 

@@ -70,6 +70,8 @@ pub struct FeedPosition {
     alarms: Option<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     perhaps_incomplete: Vec<SessionText>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    follows_loss_ms: Option<WallTime>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,7 +109,8 @@ impl From<&FeedPage> for FeedPosition {
             read_until_ms: page.next.from,
             end_ms: page.end,
             history_starts_ms: page.history_starts,
-            alarms: page.flagged.as_ref().map(|it| it.alarms),
+            alarms: (page.flagged.as_ref().map(|it| it.alarms)).filter(|it| *it > 0),
+            follows_loss_ms: page.flagged.as_ref().and_then(|it| it.follows_loss),
             perhaps_incomplete: (page.flagged.iter().flat_map(|it| &it.sessions))
                 .map(|it| SessionText(*it))
                 .collect(),
@@ -179,6 +182,7 @@ pub(crate) fn decode_binary(
         history_starts_ms,
         alarms,
         perhaps_incomplete,
+        follows_loss_ms,
         ..
     } = serde_json::from_slice(&take_line(&mut body))?;
     let malformed = || serde_json::Error::custom("the line of names is malformed");
@@ -190,10 +194,12 @@ pub(crate) fn decode_binary(
         children: children.map(|it| it.map(|it| it.0).into()),
         end: end_ms,
         history_starts: history_starts_ms,
-        flagged: alarms.map(|alarms| {
-            let sessions = perhaps_incomplete.iter().map(|it| it.0).collect();
-            Box::new(Flagged { alarms, sessions })
-        }),
+        flagged: Flagged {
+            alarms: alarms.unwrap_or(0),
+            sessions: perhaps_incomplete.iter().map(|it| it.0).collect(),
+            follows_loss: follows_loss_ms,
+        }
+        .if_any(),
     })
 }
 

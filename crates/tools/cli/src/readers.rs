@@ -34,6 +34,14 @@ pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyh
     Ok(())
 }
 
+/// For a read by date that begins after the `end` of a restore's lost span.
+pub fn warn_of_a_loss_until(end: WallTime) {
+    eprintln!(
+        "warning: a restore lost reports up to {}. If every clock was slow then, some had later dates, and this is short",
+        crate::times::date(end)
+    );
+}
+
 /// What a page does to its reader's cursors. `None` is for a shard that has been read to its end.
 pub fn cursor_moves(page: &FeedPage) -> Vec<(ShardId, Option<Cursor>)> {
     let shard = page.next.shard;
@@ -56,6 +64,7 @@ impl Selection {
             pages: sender,
             note_of_expiry: Arc::new(Once::new()),
             note_of_alarms: Arc::new(Once::new()),
+            note_of_loss: Arc::new(Once::new()),
         };
         starts
             .cursors
@@ -86,6 +95,7 @@ struct Reader {
     pages: SyncSender<anyhow::Result<FeedPage>>,
     note_of_expiry: Arc<Once>,
     note_of_alarms: Arc<Once>,
+    note_of_loss: Arc<Once>,
 }
 
 impl Reader {
@@ -187,7 +197,10 @@ impl Reader {
                     eprintln!("note: some reports have expired, so this begins with the oldest that are kept")
                 });
             }
-            if page.flagged.is_some() {
+            if let Some(end) = page.flagged.as_ref().and_then(|it| it.follows_loss) {
+                self.note_of_loss.call_once(|| warn_of_a_loss_until(end));
+            }
+            if page.flagged.as_ref().is_some_and(|it| it.alarms > 0) {
                 self.note_of_alarms.call_once(|| {
                     eprintln!(
                         "warning: some vehicles say that the group has lost reports, so theirs are perhaps incomplete; \

@@ -83,6 +83,7 @@ impl Replayed {
                 break;
             }
             let (bytes, effects) = state.apply(proposal);
+            state.extend_term(at);
             let time = state.time;
             if effects.backups > 0 {
                 ended_nothing_after = time;

@@ -74,7 +74,7 @@ pub fn merge(
             false => end_of_agreement(replica, &state, &commits, chosen, replicas),
         };
         ends.insert(end);
-        holdings.extend(holdings_of(replica, end));
+        holdings.extend(holdings_of(replica, &state, end));
     }
     let until = ends.last().copied().unwrap_or_default();
     if chosen.is_none() && (1..state.timeline.end.0).contains(&until.0) {
@@ -166,13 +166,26 @@ fn limit_of(state: &State, base: &State) -> GroupTime {
 }
 
 /// The last entry of each term that a log is known to have committed, each with the log's [limit](limit_of). The base has
-/// every earlier entry of that term before the limit. A segment remembers the entry that ended it long after the log has.
+/// every earlier entry of that term before the limit. A state knows where its recent terms ended. Of older ones, and of
+/// those before group version 2, it knows only the entries that ended segments.
 fn commits_in(state: &State, last: Milestone, base: &State) -> Vec<(Milestone, GroupTime)> {
     let (manifest, limit) = (&state.manifest, limit_of(state, base));
     let ends = manifest.segments().iter().map(|it| manifest.end_of(it));
+    let ends = ends.chain(state.term_ends.iter().copied());
     let known = ends.filter(|it| it.index <= last.index).chain([last]);
     let by_term = BTreeMap::from_iter(known.map(|it| (it.term, (it, limit))));
     by_term.into_values().collect()
+}
+
+/// A replica's entries, up to the first that the `base` shows a later leader to have overruled.
+fn standing<'a>(replica: &'a Replayed, base: &State) -> &'a [Drafted] {
+    let ended = base.term_ends.split_last().map_or(&[][..], |it| it.1);
+    let is_overruled = |Drafted { at, .. }: &Drafted| {
+        let place = ended.binary_search_by_key(&at.term, |it| it.term);
+        place.is_ok_and(|it| ended[it].index < at.index)
+    };
+    let first = replica.entries.iter().position(is_overruled);
+    &replica.entries[..first.unwrap_or(replica.entries.len())]
 }
 
 /// The replica has just the base's reports before this position.
@@ -197,10 +210,12 @@ fn end_of_agreement(
                 || is_on_most_voters(at, time, replicas)
                 || chosen.is_some_and(|it| it.logs(at, time)))
     };
-    let end = replica.entries.iter().rfind(is_in_the_base).map(|last| {
+    let last = standing(replica, state).iter().rfind(is_in_the_base);
+    let end = last.map(|last| {
         let is_in_its_millisecond =
             |it: &Drafted| it.time == last.time && it.at.index > last.at.index;
-        let is_split = (replicas.iter()).any(|it| it.entries.iter().any(is_in_its_millisecond));
+        let is_split =
+            (replicas.iter()).any(|it| standing(it, state).iter().any(is_in_its_millisecond));
         if is_split {
             last.time
         } else {
@@ -222,7 +237,7 @@ fn is_on_most_voters(at: Milestone, time: GroupTime, replicas: &[Replayed]) -> b
     })
 }
 
-fn holdings_of(replica: &Replayed, end: GroupTime) -> impl Iterator<Item = Holding> {
+fn holdings_of(replica: &Replayed, base: &State, end: GroupTime) -> impl Iterator<Item = Holding> {
     let agreed = replica
         .segments
         .iter()
@@ -234,7 +249,9 @@ fn holdings_of(replica: &Replayed, end: GroupTime) -> impl Iterator<Item = Holdi
             segment: *segment,
         },
     });
-    let entries = replica.entries.iter().take_while(|it| it.time < end);
+    let entries = standing(replica, base)
+        .iter()
+        .take_while(|it| it.time < end);
     segments.chain([Holding {
         positions: replica.logged_from..end,
         place: Place::Log(entries.map(|it| it.bytes.clone()).collect()),

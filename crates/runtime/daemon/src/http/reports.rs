@@ -56,6 +56,7 @@ pub async fn of_session(
         query.limit.map_or(u64::MAX, u64::from),
     );
     let mut positions = GroupTime(0)..GroupTime(u64::MAX);
+    let mut follows_loss = None;
     if query.since_ms.is_some() || query.until_ms.is_some() {
         let Start::From(from) = &mut start else {
             return Err(invalid("give `last` or times, but not both"));
@@ -67,6 +68,7 @@ pub async fn of_session(
         }
         let span = shortest_run(&caller, session, since..until).await?;
         (*from, positions) = (span.first.max(*from), span.from..span.until);
+        follows_loss = span.follows_loss;
     }
     let mut pages = Pages {
         caller,
@@ -82,10 +84,15 @@ pub async fn of_session(
         .await?
         .expect("there is a first page, if only an empty one");
     if !is_stream {
-        return Ok(Json(first).into_response());
+        return Ok(Json(Page {
+            follows_loss,
+            ..first
+        })
+        .into_response());
     }
     // A line of a new kind would break readers that take every line they do not know for a report.
     let flag = (first.perhaps_incomplete).then_some([("wrenfield-perhaps-incomplete", "true")]);
+    let loss = follows_loss.map(|it| [("wrenfield-follows-loss-ms", it.0)]);
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
         let page = if first.is_some() {
             first
@@ -94,7 +101,13 @@ pub async fn of_session(
         };
         Ok::<_, Failure>(page.map(|page| (as_lines(&page), (None, pages))))
     });
-    Ok((flag, [(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
+    Ok((
+        flag,
+        loss,
+        [(CONTENT_TYPE, STREAM)],
+        Body::from_stream(lines),
+    )
+        .into_response())
 }
 
 /// Dates that have stepped back come more than once. The run goes from the first time that has a report to the last.

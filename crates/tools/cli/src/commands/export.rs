@@ -16,6 +16,7 @@ use crate::{
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
 ///
 /// Its columns are session (hex), name, seq, received (a timestamp), payload, perhaps_incomplete and made (a timestamp).
+/// Its metadata has the key perhaps_incomplete if any vehicle has an alarm, and follows_loss_ms if --since is soon after a restore.
 #[derive(clap::Args)]
 pub struct Export {
     file: PathBuf,
@@ -46,8 +47,13 @@ impl Export {
             .filter(|_| !self.made)
             .map_or(Until::Now, Until::Date);
         let pages = self.selection.read(&group, &layout, &starts, until);
+        let (mut has_alarms, mut follows_loss) = (false, None);
         for page in &pages.receiver {
             let page = page?;
+            if let Some(flagged) = &page.flagged {
+                has_alarms |= flagged.alarms > 0;
+                follows_loss = follows_loss.max(flagged.follows_loss);
+            }
             let (reports, mut exported) = (&page.reports, 0);
             // Where dates have stepped back, older ones can follow the first that was asked for.
             for report in reports.iter() {
@@ -70,6 +76,13 @@ impl Export {
                 exported += 1;
             }
             progress.inc(exported);
+        }
+        // A report that is missing has no row to flag, and the file outlives our warnings.
+        if has_alarms {
+            export.annotate("perhaps_incomplete", true);
+        }
+        if let Some(end) = follows_loss {
+            export.annotate("follows_loss_ms", end.0);
         }
         export.finish()?.commit()?;
         progress.finish_and_clear();

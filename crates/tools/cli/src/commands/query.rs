@@ -88,6 +88,9 @@ impl Query {
                         self.name
                     );
                 }
+                if let Some(end) = page.follows_loss.filter(|_| first_end.is_none()) {
+                    crate::readers::warn_of_a_loss_until(end);
+                }
                 let end = *first_end.get_or_insert(page.end);
                 for report in &page.reports {
                     if (self.from..end).contains(&report.seq)

@@ -104,7 +104,12 @@ pub(super) fn span(
 ) -> Span {
     let follows_erased = erased_since(session, from, state).is_some_and(|below| first <= below);
     let first = if follows_erased { 0 } else { first };
-    Span { first, from, until }
+    Span {
+        first,
+        from,
+        until,
+        follows_loss: state.loss_before(state.calendar.date_of(from)),
+    }
 }
 
 /// The first of `seqs` that is not early, or their end.

@@ -87,8 +87,13 @@ impl Reads {
             } => {
                 let run = feed.state.calendar.next_run(since..until, after);
                 if run.is_none() && after > GroupTime(0) {
-                    let (first, from, until) = (0, after, after);
-                    return self.answer(read, Ok(Answer::Span(Span { first, from, until })), rpc);
+                    let none = Span {
+                        first: 0,
+                        from: after,
+                        until: after,
+                        follows_loss: None,
+                    };
+                    return self.answer(read, Ok(Answer::Span(none)), rpc);
                 }
                 let run = run.unwrap_or_default();
                 let was_site_lost = cx.directory().signed.prefixes.is_reserved(session.prefix());
@@ -511,7 +516,11 @@ impl Reads {
             page.reports
                 .retain(|it| it.seq >= erasures.below(it.session));
         }
-        page.flagged = state.flagged_among(page.reports.iter().map(|it| it.session));
+        let since = match read.wanted {
+            Wanted::Query(Query::Feed { cursor, .. }) => cursor.since,
+            _ => None,
+        };
+        page.flagged = state.flagged_among(page.reports.iter().map(|it| it.session), since);
         if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {
             // A replica that has been deposed may have dropped it. The caller then asks the new leader.
             let Some(index) = index else { return };

@@ -73,25 +73,37 @@ impl State {
             && self.stage.accepts(session)
     }
 
-    /// For a page of the feed that has reports of `sessions`.
-    pub fn flagged_among(&self, sessions: impl Iterator<Item = SessionId>) -> Option<Box<Flagged>> {
-        let alarms = self.alarms.count();
-        (alarms > 0 && self.stage.children().is_none()).then(|| {
-            let sessions = sessions
-                .filter(|it| self.is_perhaps_incomplete(*it))
-                .collect();
-            Box::new(Flagged { alarms, sessions })
-        })
+    /// For a page of the feed that has reports of `sessions`, and whose cursor may have a date.
+    pub fn flagged_among(
+        &self,
+        sessions: impl Iterator<Item = SessionId>,
+        since: Option<WallTime>,
+    ) -> Option<Box<Flagged>> {
+        let mut flagged = Flagged {
+            follows_loss: since.and_then(|it| self.loss_before(it)),
+            ..Flagged::default()
+        };
+        if self.alarms.count() > 0 && self.stage.children().is_none() {
+            flagged.alarms = self.alarms.count();
+            (flagged.sessions).extend(sessions.filter(|it| self.is_perhaps_incomplete(*it)));
+        }
+        flagged.if_any()
     }
 
-    /// For each alarm, from the last report that the shard still had until the vehicle said so.
+    /// For each alarm, from the last report that the shard still had until the vehicle said so. If a restore lost them, the
+    /// clocks that dated the alarm may be slow.
     pub(super) fn alarmed_gaps(&self, shard: ShardId) -> impl Iterator<Item = Gap> {
-        let listed = self.alarms.listed.iter().map(|(&session, it)| Gap {
-            first_session: session,
-            last_session: session,
+        let listed = self.alarms.listed.iter().map(|(&session, it)| {
             // It is rounded up to a whole second.
-            from: (self.calendar).date_of(GroupTime(it.heard_by.0.saturating_sub(1000))),
-            until: it.alarm.raised,
+            let heard = GroupTime(it.heard_by.0.saturating_sub(1000));
+            let spans = self.unknown.iter().cloned();
+            let ends = spans.map(|span| span.for_a_session(heard).overrun.end);
+            Gap {
+                first_session: session,
+                last_session: session,
+                from: self.calendar.date_of(heard),
+                until: ends.fold(it.alarm.raised, Ord::max),
+            }
         });
         let dates = WallTime(0)..self.calendar.date_of(self.time);
         let others = (self.alarms.overflow).map(|_| Gap::of_prefix(shard.prefix(), dates));

@@ -53,13 +53,21 @@ impl State {
     }
 
     fn rolled_back(&self, shard: ShardId) -> impl Iterator<Item = Gap> {
-        let unknown = self.unknown.iter().filter_map(move |span| {
-            let gap = self.gap_of_all(shard, span.positions.clone())?;
+        let cuts = self.manifest.cuts.iter();
+        let cuts = Vec::from_iter(cuts.filter_map(|cut| self.gap_of_all(shard, cut.end..cut.at)));
+        let spans = self.lost_spans().filter_map(|span| {
+            if span.positions.is_empty() {
+                let expired = self.calendar.date_of(self.ledger.expire_before);
+                let dates = span.overrun.start.max(expired)..span.overrun.end;
+                let is_listed = |cut: &Gap| cut.from <= dates.start && dates.end <= cut.until;
+                let is_new = !dates.is_empty() && !cuts.iter().any(is_listed);
+                return is_new.then(|| Gap::of_prefix(shard.prefix(), dates));
+            }
+            let gap = self.gap_of_all(shard, span.positions)?;
             let until = gap.until.max(span.overrun.end);
             Some(Gap { until, ..gap })
         });
-        let cuts = self.manifest.cuts.iter();
-        unknown.chain(cuts.filter_map(move |cut| self.gap_of_all(shard, cut.end..cut.at)))
+        Vec::from_iter(spans).into_iter().chain(cuts)
     }
 
     /// Every session's reports at those of `positions` that have not expired, if there are any such positions.

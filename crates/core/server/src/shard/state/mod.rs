@@ -29,6 +29,7 @@ pub mod session_snapshot;
 mod snapshot_encoding;
 pub mod stage;
 mod table;
+mod terms;
 pub mod timeline;
 mod unknown;
 pub mod workshops;
@@ -96,6 +97,9 @@ pub(crate) struct State {
     pub alarms: Arc<alarms::Alarms>,
     #[serde(with = "directory::since_v2")]
     pub mail: Arc<mail::Mailboxes>,
+    /// The last entry of each recent term, oldest first.
+    #[serde(with = "directory::since_v2")]
+    pub term_ends: Vec<Milestone>,
 }
 
 #[derive(Default)]
@@ -127,6 +131,7 @@ impl State {
             unknown: Vec::new(),
             alarms: Arc::default(),
             mail: Arc::default(),
+            term_ends: Vec::new(),
         }
     }
 

@@ -355,6 +355,7 @@ impl Restored {
         for cut in &mut manifest.cuts {
             cut.is_inherited = true;
         }
+        state.term_ends.clear();
         // Some of them follow from the ledger.
         state.unknown = state.lost_spans().collect();
         // With no era, its first leader ends every ticket and takes up the new group's series.

@@ -49,10 +49,15 @@ impl Unknown {
     /// an alarm before it saves another. Until it is heard, nothing but those clocks speaks for it.
     pub fn for_a_session(mut self, heard: GroupTime) -> Self {
         if self.is_dated_by_a_restore() && heard <= self.positions.start {
-            self.overrun.end.0 =
-                (self.overrun.end.0).saturating_add(SLOWEST_CLOCKS.as_millis() as u64);
+            self.overrun.end = self.dates_in_doubt().end;
         }
         self
+    }
+
+    /// The dates after it that its reports would have, if every clock at the restore was slow.
+    fn dates_in_doubt(&self) -> Range<WallTime> {
+        let end = self.overrun.end;
+        end..WallTime(end.0.saturating_add(SLOWEST_CLOCKS.as_millis() as u64))
     }
 
     pub fn has_ended(&self) -> bool {
@@ -106,6 +111,15 @@ impl State {
         let last = restored_at.and_then(|at| self.span_before_a_restore_at(at));
         let stored = self.unknown.iter().cloned();
         (stored.chain(blackouts).chain(last)).chain(self.spans_before_recoveries())
+    }
+
+    /// The end of the last span that only the clocks at a restore put before `since`. A read from that date is whole only if
+    /// they were right. Nothing may ever show that they were not, so every such read is told.
+    pub fn loss_before(&self, since: WallTime) -> Option<WallTime> {
+        (self.unknown.iter())
+            .filter(|it| it.is_dated_by_a_restore() && it.dates_in_doubt().contains(&since))
+            .map(|it| it.overrun.end)
+            .max()
     }
 
     /// Those that a child cannot tell from the ledger and the calendar, which it inherits.
