@@ -7,12 +7,8 @@ mod credentials;
 mod error;
 mod location;
 mod store;
-mod upload;
-mod versions;
 
 pub use credentials::credentials_in_environment;
 pub use error::Error;
 pub use location::Location;
-pub use store::{Listed, Store, TRANSFER_TIMEOUT};
-pub use upload::Upload;
-pub use versions::EarlierVersion;
+pub use store::{EarlierVersion, Listed, Store, TRANSFER_TIMEOUT, Upload};

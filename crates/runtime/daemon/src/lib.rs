@@ -17,6 +17,7 @@ mod error;
 mod handshakes;
 mod http;
 mod inbox;
+mod lives;
 mod mesh;
 mod pacer;
 mod process;
@@ -43,5 +44,5 @@ pub fn check(config: &Config) -> Result<(), Error> {
 
 /// Runs one server until the process gets SIGTERM or SIGINT. It outlives failures of its disk.
 pub fn run(config: Config) -> Result<(), Error> {
-    process::Process::start(config)?.run()
+    lives::run(process::Process::start(config)?)
 }

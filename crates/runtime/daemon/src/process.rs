@@ -1,5 +1,4 @@
 //! What lasts as long as the process: its credentials, its ports and the lock on its data directory.
-//! Within it one [`Service`] follows another, each started afresh from the disk.
 
 use std::{
     fs, io,
@@ -15,8 +14,8 @@ use mio::{Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use server::{Opener, Replies};
 use socket2::SockRef;
-use storage::{DataDir, Failure, OpenError, Outage, Storage};
-use tracing::{error, info, warn};
+use storage::{DataDir, OpenError, Outage, Storage};
+use tracing::{info, warn};
 
 use crate::{
     Config, Error, clock,
@@ -26,7 +25,6 @@ use crate::{
     mesh::{Endpoint, copies::Dialler},
     pacer::{NextTurn, Pacer},
     proof_keeper::ProofKeeper,
-    service::{Ended, Service},
     vehicles::{SelfProbe, VehicleSocket},
 };
 
@@ -127,47 +125,6 @@ impl Process {
         })
     }
 
-    pub fn run(mut self) -> Result<(), Error> {
-        let host = self.host_counters();
-        if host.has_small_buffers() {
-            warn!(
-                host.receive_buffer_bytes,
-                host.send_buffer_bytes,
-                "the socket's buffers are small, so a burst may be dropped; set net.core.rmem_max and wmem_max to {}",
-                HostCounters::BUFFER_BYTES
-            );
-        }
-        let mut has_served = false;
-        loop {
-            let (failure, storage) = match Service::start(&mut self) {
-                Ok(service) => {
-                    has_served = true;
-                    match service.run()? {
-                        Ended::Stopped => break,
-                        Ended::MissedRestore => {
-                            return Err(Error::MissedRestore(self.data_dir.path().into()));
-                        }
-                        Ended::DiskFailed(failure, storage) => {
-                            (failure.to_string(), Some(*storage))
-                        }
-                    }
-                }
-                Err(Error::Storage(error)) if has_served || may_pass(&error) => {
-                    (error.to_string(), None)
-                }
-                // A shortage of descriptors or threads may well be what put it out of service.
-                Err(error @ Error::System(_)) if has_served => (error.to_string(), None),
-                Err(error) => return Err(error),
-            };
-            error!(%failure, "out of service; this server will rejoin by itself once its disk works");
-            if self.sit_out(&failure, storage)? == AfterOutage::Exit {
-                break;
-            }
-        }
-        info!("stopped");
-        Ok(())
-    }
-
     /// Whose keys open the API from now on.
     pub fn follow_access(&self, directory: &Arc<Directory>) -> Arc<http::Access> {
         let access = Arc::new(http::Access::new(self.holder.clone(), directory.clone()));
@@ -196,7 +153,7 @@ impl Process {
     }
 
     /// Tells routers and callers that this server is out, until its disk is worth another try.
-    fn sit_out(&mut self, failure: &str, storage: Option<Storage>) -> io::Result<AfterOutage> {
+    pub fn sit_out(&mut self, failure: &str, storage: Option<Storage>) -> io::Result<AfterOutage> {
         let endpoint = self.endpoint.clone();
         let founding = self.founding.clone();
         let outage = Outage::begin(storage, &self.data_dir, founding, move |saved| {
@@ -237,7 +194,7 @@ impl Process {
 }
 
 #[derive(PartialEq)]
-enum AfterOutage {
+pub enum AfterOutage {
     Retry,
     Exit,
 }
@@ -250,20 +207,6 @@ fn log_data_dir(data_dir: &DataDir) {
     } else {
         info!(path = %path.display(), "using the data directory");
     }
-}
-
-/// At the first start, anything else is more likely an operator's mistake, and is best said by exiting.
-fn may_pass(error: &OpenError) -> bool {
-    matches!(
-        error,
-        OpenError::Failed(
-            Failure::Full { .. }
-                | Failure::Detached { .. }
-                | Failure::Write { .. }
-                | Failure::Unreadable { .. }
-                | Failure::Log(_)
-        )
-    )
 }
 
 fn peak_rss_bytes() -> Option<u64> {

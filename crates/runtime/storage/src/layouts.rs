@@ -19,7 +19,7 @@ use server::{Backup, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{backups, disk::checksummed};
+use crate::disk::checksummed;
 
 /// Without it no backup can be read.
 const COPIES: u8 = 2;
@@ -91,14 +91,19 @@ pub(crate) fn is_chosen_to_check<C>(backup: &Backup<C>) -> bool {
 ///
 /// A day's layouts go once it has no backup, and every shard's latest is over a day later. So a backup of that day that is
 /// still on its way can never be a shard's latest. A listing that misses a backup as it is replaced only keeps more.
-pub(crate) fn unused(store: &Store, group: u64, shards: &[ShardId]) -> Result<Vec<String>, Error> {
+pub(crate) fn unused(
+    store: &Store,
+    group: u64,
+    shards: &[ShardId],
+    list_backups: impl FnOnce() -> Result<BTreeSet<(ShardId, Rank)>, Error>,
+) -> Result<Vec<String>, Error> {
     let names = store.names(&folder(group))?;
     let day_in = |name: &String| name.split_once('-')?.0.parse::<u64>().ok();
     let days = || names.iter().filter_map(day_in);
     if days().min().map(|it| it.saturating_add(1)) >= days().max() {
         return Ok(Vec::new());
     }
-    let listed = backups::listed(store, group)?;
+    let listed = list_backups()?;
     let in_use = BTreeSet::from_iter(listed.iter().map(|(_, rank)| day_of(rank)));
     let latest = BTreeMap::from_iter(listed);
     let reached = shards.iter().map(|it| latest.get(it).map_or(0, day_of));
@@ -147,6 +152,7 @@ mod tests {
     use keys::GroupTime;
 
     use super::*;
+    use crate::backups;
 
     #[test]
     fn a_layout_stays_while_a_backup_has_its_day_or_any_shard_may_yet_make_one() {
@@ -168,7 +174,8 @@ mod tests {
                     .put(&backups::path(1, ShardId(shard), rank), b"backup")
                     .unwrap();
             }
-            let unused = unused(&store, 1, &[0, 1].map(ShardId)).unwrap();
+            let list = || backups::listed(&store, 1);
+            let unused = unused(&store, 1, &[0, 1].map(ShardId), list).unwrap();
             Vec::from_iter((3..=8).filter(|day| unused.contains(&layout(*day))))
         };
 

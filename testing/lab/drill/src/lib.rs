@@ -23,7 +23,6 @@ mod events;
 mod group;
 mod host;
 mod logbook;
-mod mail;
 mod names;
 mod needs;
 mod network;

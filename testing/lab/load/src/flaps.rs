@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use router::Route;
 use workload::{Action, Newest, Phase, Step, Target, Vehicle};
 
-use crate::{Error, draws::Stream, fleet::World};
+use crate::{Error, draws::Stream, world::World};
 
 pub struct Flaps<'a> {
     world: &'a World<'a>,

@@ -1,10 +1,7 @@
 //! A run's three stages, and the threads of each.
 
 use std::{
-    io,
-    net::SocketAddr,
     num::NonZero,
-    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -14,18 +11,17 @@ use std::{
 };
 
 use check::record::{Note, Time, Writer};
-use workload::{Timeline, Workload};
 
 use crate::{
-    Error, Phase, Remote, Setup, Slice,
+    Error, Phase, Setup,
     assignment::Assignment,
     flaps::Flaps,
-    queries::{Readers, Subjects},
+    queries::Readers,
     remote::lock,
     worker::Worker,
+    world::{MAX_WORKERS, Subjects, World, in_parallel},
 };
 
-const MAX_WORKERS: u32 = 16;
 /// Fewer would not be worth a thread's wake-ups.
 const VEHICLES_PER_WORKER: u32 = 10_000;
 /// How late a vehicle's flap may be.
@@ -44,22 +40,6 @@ pub struct Fleet<'a> {
 /// A fleet whose drain has ended. Its record is whole only after the audit.
 pub struct Drained<'a> {
     fleet: Fleet<'a>,
-}
-
-/// What all of a driver's threads read.
-pub struct World<'a> {
-    pub workload: &'a Workload,
-    pub timeline: &'a Timeline,
-    pub slice: Slice,
-    pub assignment: Assignment,
-    /// For each stream of queries.
-    pub subjects: Vec<Subjects>,
-    /// The anycast address.
-    pub router: SocketAddr,
-    /// The router's address for vehicles with a backlog.
-    pub bulk_router: SocketAddr,
-    pub remote: Remote,
-    record: &'a Path,
 }
 
 impl<'a> Fleet<'a> {
@@ -243,49 +223,4 @@ fn steer(
         remote.sleep(FLAP_EVERY)?;
     }
     Ok(())
-}
-
-impl World<'_> {
-    /// A stream of the record, named so that several drivers can share a directory.
-    pub fn writer(&self, name: &str) -> io::Result<Writer> {
-        Writer::create(
-            self.record,
-            &format!("slice-{}-{name}", self.slice.nth()),
-            self.workload,
-        )
-    }
-
-    /// A number below [`Self::lanes`] that no other worker has, in any driver.
-    pub fn lane(&self, worker: u32) -> u32 {
-        self.slice.index * MAX_WORKERS + worker
-    }
-
-    pub fn lanes(&self) -> u32 {
-        self.slice.of * MAX_WORKERS
-    }
-}
-
-/// Gives each item a thread. The first to fail interrupts the others, and its error is the one returned.
-pub fn in_parallel<T: Send, R: Send>(
-    name: &str,
-    remote: &Remote,
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> Result<R, Error> + Sync,
-) -> Result<Vec<R>, Error> {
-    let mut results: Vec<_> = thread::scope(|scope| {
-        let spawn = |item| {
-            let work = || work(item).inspect_err(|_| remote.interrupt());
-            thread::Builder::new()
-                .name(name.into())
-                .spawn_scoped(scope, work)
-                .inspect_err(|_| remote.interrupt())
-        };
-        let threads: Vec<_> = items.into_iter().map(spawn).collect();
-        threads
-            .into_iter()
-            .map(|thread| thread?.join().expect("no thread of the driver panics"))
-            .collect()
-    });
-    results.sort_by_key(|result| matches!(result, Err(Error::Interrupted)));
-    results.into_iter().collect()
 }

@@ -10,14 +10,13 @@ use check::record::{Asked, Query, Returned, Seen, Time, Writer};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::runtime::{self, Runtime};
 use wire::SessionId;
-use workload::{QueryStream, Vehicle, Workload};
+use workload::{QueryStream, Vehicle};
 
 use crate::{
     Error, Progress, Remote,
-    assignment::Assignment,
     draws::{Stream, exponential, seconds},
-    fleet::{World, in_parallel},
     remote::lock,
+    world::{Subjects, World, in_parallel},
 };
 
 /// The audit is untimed. This only keeps a hung server from hanging the driver.
@@ -39,25 +38,6 @@ pub struct Readers<'a> {
     world: &'a World<'a>,
     pub record: &'a Mutex<Writer>,
     runtime: Runtime,
-}
-
-/// The vehicles that one stream asks this driver's queries about. Listing them takes too long to leave until time 0.
-pub struct Subjects {
-    ours: Vec<Vehicle>,
-    /// Of the whole stream.
-    share: f64,
-}
-
-impl Subjects {
-    pub fn of(stream: &QueryStream, workload: &Workload, assignment: &Assignment) -> Self {
-        let everyone =
-            || (0..workload.vehicle_count()).filter(|&it| workload.matches(&stream.vehicles, it));
-        let ours = Vec::from_iter(everyone().filter(|&vehicle| assignment.is_ours(vehicle)));
-        Self {
-            share: ours.len() as f64 / everyone().count().max(1) as f64,
-            ours,
-        }
-    }
 }
 
 #[derive(Clone, Copy)]

@@ -14,7 +14,16 @@ use std::{
 use rand::{Rng, seq::IteratorRandom};
 use workload::ServerName;
 
-use crate::{Error, Server};
+use crate::Error;
+
+#[derive(Clone)]
+pub struct Server {
+    pub name: ServerName,
+    /// Where it takes datagrams from routers, and so from attackers.
+    pub vehicles: SocketAddr,
+    /// A client of its API, allowed to read.
+    pub api: api::Client,
+}
 
 #[derive(Clone, Default)]
 pub struct Remote(Arc<State>);

@@ -1,11 +1,11 @@
-//! What the caller supplies, and what can go wrong.
+//! What the caller supplies.
 
-use std::{io, net::SocketAddr, ops::Range, path::Path, str::FromStr};
+use std::{net::SocketAddr, ops::Range, path::Path, str::FromStr};
 
 use wire::Credentials;
-use workload::{ServerName, Site, Timeline, Vehicle, Workload};
+use workload::{Site, Timeline, Vehicle, Workload};
 
-use crate::Remote;
+use crate::{Remote, Server};
 
 pub struct Setup<'a> {
     pub workload: &'a Workload,
@@ -19,15 +19,6 @@ pub struct Setup<'a> {
     /// Where the record goes.
     pub record: &'a Path,
     pub remote: Remote,
-}
-
-#[derive(Clone)]
-pub struct Server {
-    pub name: ServerName,
-    /// Where it takes datagrams from routers, and so from attackers.
-    pub vehicles: SocketAddr,
-    /// A client of its API, allowed to read.
-    pub api: api::Client,
 }
 
 /// One driver's even share of the vehicles, in order of home site, and of their queries and attacks.
@@ -69,24 +60,4 @@ impl FromStr for Slice {
             _ => Err("a slice is written like 2/8, for the second of eight drivers"),
         }
     }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error("interrupted")]
-    Interrupted,
-    #[error(transparent)]
-    Router(#[from] router::ControlError),
-    #[error(
-        "the router listens on {0}, but takes emulated vehicles only over loopback; \
-         run a router on this machine that listens on 127.0.0.1"
-    )]
-    RouterNotLocal(SocketAddr),
-    #[error(
-        "no handshake has finished for {seconds} s; \
-         see `wrenfield status`, and that the router lists this group's servers"
-    )]
-    NoHandshakes { seconds: u64 },
-    #[error(transparent)]
-    System(#[from] io::Error),
 }

@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use crate::{
-    Error, ServerName,
+    Error, ServerName, Site,
     keys::{Amount, Interval, Keys, Millis},
 };
-
-/// A site's number, from 1.
-pub type Site = u16;
 
 const MAX_SITES: Site = 60;
 const MAX_SERVERS: usize = 60 * 8;

@@ -5,12 +5,9 @@ use std::{ops::Range, time::Duration};
 use serde::Deserialize;
 
 use crate::{
-    Content, Error, Site, Workload, draw,
+    Content, Error, Site, Vehicle, Workload, draw,
     keys::{Amount, Interval, Keys, Seconds},
 };
-
-/// A vehicle's number, from 0 through the groups in file order.
-pub type Vehicle = u32;
 
 const MAX_VEHICLES: Vehicle = 25_000_000;
 

@@ -11,6 +11,7 @@ mod fleet;
 mod keys;
 mod link;
 mod mail;
+mod numbers;
 mod payload;
 mod roster;
 mod servers;
@@ -24,14 +25,16 @@ use std::{
     time::Duration,
 };
 
-pub use cluster::{Cluster, Site};
+pub use cluster::Cluster;
 pub use event::{Action, ClockOf, Disk, Event, JunkKind, SlowNet, StopHow};
-pub use fleet::{Arrivals, Group, QueryStream, Vehicle, VehicleFilter};
+pub use fleet::{Arrivals, Group, QueryStream, VehicleFilter};
 pub use link::{Link, LinkOverride};
 pub use mail::Mail;
+pub use numbers::{Site, Vehicle};
 pub use payload::{Bucket, Content, FIRST_URGENT_COUNTER, PayloadBuffer, payload_owner};
+pub use roster::Run;
 pub use servers::{ServerName, Servers};
-pub use timeline::{Newest, Phase, Run, Step, Target, Timeline};
+pub use timeline::{Newest, Phase, Step, Target, Timeline};
 pub use wan::{SiteLink, SiteLinkOverride, Wan};
 
 use keys::Keys;

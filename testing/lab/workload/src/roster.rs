@@ -9,10 +9,23 @@ use std::{
     time::Duration,
 };
 
-use crate::{
-    Action, Disk, Error, Event, Run, ServerName, Servers, Workload, servers::Selector,
-    timeline::REMOVAL_DELAY,
-};
+use crate::{Action, Disk, Error, Event, ServerName, Servers, Workload, servers::Selector};
+
+/// How long an operator takes to remove a server that was stopped for good.
+pub(crate) const REMOVAL_DELAY: Duration = Duration::from_secs(10);
+
+/// One occurrence of an event.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Run {
+    /// An index into [`Workload::events`].
+    pub event: usize,
+    pub repeat: u32,
+    pub at: Duration,
+    /// By site and then number. For `add`, the new server.
+    pub servers: Vec<ServerName>,
+    /// A partition's other side.
+    pub peers: Vec<ServerName>,
+}
 
 const MAX_LOST_DISKS: usize = 2;
 const REPAIR_TIME: Duration = Duration::from_secs(90);

@@ -3,23 +3,10 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, iter, time::Duration};
 
-use crate::{Action, Disk, Event, ServerName, Vehicle, Workload, roster};
-
-/// How long an operator takes to remove a server that was stopped for good.
-pub(crate) const REMOVAL_DELAY: Duration = Duration::from_secs(10);
-
-/// One occurrence of an event.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Run {
-    /// An index into [`Workload::events`].
-    pub event: usize,
-    pub repeat: u32,
-    pub at: Duration,
-    /// By site and then number. For `add`, the new server.
-    pub servers: Vec<ServerName>,
-    /// A partition's other side.
-    pub peers: Vec<ServerName>,
-}
+use crate::{
+    Action, Disk, Event, ServerName, Vehicle, Workload,
+    roster::{self, REMOVAL_DELAY, Run},
+};
 
 /// One thing for a driver to do.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -9,8 +9,6 @@ use directory::ServerId;
 use super::Replica;
 use super::feeding::Feed;
 use super::read_index::ReadIndex;
-use super::reconfiguration::Transfer;
-use super::stall::CommitProgress;
 use crate::adapter::Resend;
 use crate::command::{Command, OnDisk};
 use crate::message::{Body, Header};
@@ -56,6 +54,20 @@ pub(super) struct Follower {
     pub feed: Feed,
     stalled_ticks: u32,
     is_marked: bool,
+}
+
+/// The commit index, and when it last rose or had no further to go.
+#[derive(Clone, Copy)]
+pub(super) struct CommitProgress {
+    pub commit: Index,
+    pub at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Transfer {
+    pub rest_ticks: u32,
+    /// The voters that could not win an election.
+    pub cut_off: Vec<ServerId>,
 }
 
 impl Leadership {

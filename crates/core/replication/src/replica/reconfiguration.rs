@@ -15,13 +15,6 @@ const TRANSFER_REST_TICKS: u32 = 30;
 /// A successor must have answered, and hold what was committed, this recently.
 const SUCCESSOR_LAG_TICKS: u32 = 2;
 
-#[derive(Default)]
-pub(super) struct Transfer {
-    rest_ticks: u32,
-    /// The voters that could not win an election.
-    cut_off: Vec<ServerId>,
-}
-
 impl Replica {
     /// Takes the next step towards `target` being the voters. Call it on the leader every tick.
     pub fn reconfigure(&mut self, target: [ServerId; 5]) {

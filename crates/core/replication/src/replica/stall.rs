@@ -7,19 +7,11 @@ use std::time::Duration;
 use directory::ServerId;
 
 use super::Replica;
-use super::leadership::Leadership;
-use crate::Index;
+use super::leadership::{CommitProgress, Leadership};
 use crate::quorum::Claim;
 
 /// Far beyond any commit on working disks, and beyond a vehicle's first retries.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The commit index, and when it last rose or had no further to go.
-#[derive(Clone, Copy)]
-pub(super) struct CommitProgress {
-    commit: Index,
-    at: Duration,
-}
 
 impl Replica {
     /// An idle log commits nothing, so it is judged by whether its live voters could take the next entry.

@@ -127,7 +127,7 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))?;
     if let Some(shards) = tidies_after.filter(|_| !is_paused) {
         let delete = |path: &String| connect(shared, Some(epoch))?.store.delete(path);
-        let unused = layouts::unused(store, group, &shards);
+        let unused = layouts::unused(store, group, &shards, || backups::listed(store, group));
         if let Err(error) = unused.and_then(|paths| paths.iter().try_for_each(delete)) {
             tracing::debug!("cannot delete the layouts that no backup needs: {error}");
         }

@@ -8,7 +8,7 @@ use directory::{Manifest, Object};
 use server::Sweep;
 use wire::ShardId;
 
-use super::{Connection, connect, strays};
+use super::{Connection, connect, names::lost_shards};
 use crate::shared::Shared;
 
 /// What stands between a purge and its end.
@@ -27,7 +27,7 @@ pub(super) fn purge(
     sweep: &Sweep,
     may_delete: bool,
 ) -> Result<Left, Error> {
-    let lost_shards = strays::lost_shards(shared, connection, sweep.shard)?;
+    let lost_shards = lost_shards(shared, connection, sweep.shard)?;
     for shard in lost_shards.into_iter().chain([sweep.shard]) {
         let folder = Object::folder(connection.group, shard);
         let is_doomed =

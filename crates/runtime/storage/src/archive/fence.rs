@@ -20,7 +20,10 @@ use directory::{Manifest, Object};
 use server::Sweep;
 use wire::ShardId;
 
-use super::{Connection, connect, strays, sweep::folder_of_this_history};
+use super::{
+    Connection, connect,
+    names::{folder_of_this_history, lost_shards},
+};
 use crate::shared::Shared;
 
 /// Such a receipt holds the id under which S3 keeps the parts of an upload that is unfinished.
@@ -96,7 +99,7 @@ pub(super) fn close(
     // Only our own history's names say which erasures an object lacks.
     let is_suspect =
         |it| !manifest.cuts.is_empty() || manifest.has_purged(it) || manifest.is_stray(it);
-    let lost_shards = strays::lost_shards(shared, connection, sweep.shard)?;
+    let lost_shards = lost_shards(shared, connection, sweep.shard)?;
     for shard in lost_shards.into_iter().chain([sweep.shard]) {
         connection.call(|store| abort(store, &Object::folder(*group, shard), is_suspect))?;
     }

@@ -11,6 +11,7 @@ mod fence;
 mod footprints;
 pub mod indexes;
 mod inspect;
+mod names;
 mod object;
 mod owner;
 mod probe;

@@ -10,6 +10,8 @@ use wire::ShardId;
 use super::{BRIEF_PING_TIMEOUT, Connection, PING_TIMEOUT};
 use crate::{lock, pieces::cache::Fetched};
 
+pub(super) const READ_BYTES: u64 = 1 << 20;
+
 /// The ranges that are being fetched, each with all who wait for it.
 pub type Fetches = BTreeMap<(Object, u64, u64), Vec<Then>>;
 type Then = Box<dyn FnOnce(Result<Fetched, Error>) + Send>;

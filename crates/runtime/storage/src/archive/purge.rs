@@ -9,6 +9,7 @@ use std::{
     ops::{ControlFlow, Range},
 };
 
+use archive::Listed;
 use directory::{Lack, Manifest, Object, PieceId, Segment};
 use segments::{Error, FIRST_KEY, Folder, NewFile, Part, ReadAhead, Report, Writer, interleave};
 
@@ -17,7 +18,6 @@ use wire::ShardId;
 use super::{
     Connection,
     object::Remote,
-    strays::objects_in,
     vouchers::{self, Voucher},
 };
 use crate::shared::Shared;
@@ -296,4 +296,10 @@ pub(super) fn is_whole(
         Err(Error::Damaged { .. }) => Ok(false),
         Err(error) => Err(archive::Error::Unavailable(error.to_string())),
     }
+}
+
+fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
+    listed
+        .iter()
+        .filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes)))
 }

@@ -23,9 +23,9 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     Connection, connect, fence,
-    object::Remote,
+    names::{draw_upload, lost_shards},
+    object::{READ_BYTES, Remote},
     purge::is_whole,
-    transfer::{READ_BYTES, draw_upload},
     vouchers::{self, Voucher},
 };
 use crate::{backups, shared::Shared};
@@ -225,55 +225,6 @@ fn strays_in(shard: ShardId, listed: &[Listed]) -> impl Iterator<Item = Stray> {
             is_spare: false,
         })
     })
-}
-
-pub(super) fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
-    listed
-        .iter()
-        .filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes)))
-}
-
-/// The shards that began after the copies that the group went back to, and that `root` looks after. Those are its own
-/// prefix's. The first root of a region also takes the prefixes that have none.
-pub(super) fn lost_shards(
-    shared: &Shared,
-    connection: &Connection,
-    root: ShardId,
-) -> Result<Vec<ShardId>, Error> {
-    let directory = shared
-        .directory()
-        .filter(|it| root.is_root() && it.restoration().is_some());
-    let Some(directory) = directory else {
-        return Ok(Vec::new());
-    };
-    let (layout, group) = (&directory.layout, connection.group);
-    let region_of = |shard| Some(layout.region_of(layout.shards.get(&shard)?.placement.home));
-    let is_first = layout.roots().find(|it| region_of(*it) == region_of(root)) == Some(root);
-    let mut lost = Vec::new();
-    for name in connection.call(|store| store.folders_in(&format!("group-{group:016x}")))? {
-        let shard = name
-            .strip_prefix("shard-")
-            .and_then(|it| it.parse().ok())
-            .map(ShardId);
-        let is_ours = |it: &ShardId| {
-            let its_root = it.prefix().root();
-            !layout.shards.contains_key(it)
-                && (its_root == root || is_first && !layout.shards.contains_key(&its_root))
-        };
-        // Our directory may lack a child that is new, or that a thief has left out.
-        if let Some(shard) = shard.filter(is_ours)
-            && match backups::latest_of(&connection.store, group, shard)? {
-                Some(backup) => backup.series < directory.signed.history_rank(),
-                None if shard.is_root() => {
-                    directory.signed.prefixes.awaits_its_site(shard.prefix())
-                }
-                None => directory.restoration().is_some_and(|it| it.is_after(shard)),
-            }
-        {
-            lost.push(shard);
-        }
-    }
-    Ok(lost)
 }
 
 /// The strays that this pass has read, and so may have replaced.

@@ -15,16 +15,18 @@ use directory::{Lack, LogId, Object, PieceId, SegmentId};
 use segments::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{
-    Connection, Work, connect, fence, indexes, purge, spawn,
+    Connection, Work, connect, fence, indexes,
+    names::{draw_upload, since_1970},
+    object::READ_BYTES,
+    purge, spawn,
     vouchers::{self, Voucher},
 };
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
-pub(super) const READ_BYTES: u64 = 1 << 20;
 /// How many purges of one of a shard's parts this server may have under way.
 const PURGE_LANES: u64 = 8;
 
@@ -183,16 +185,6 @@ pub(super) fn receipted_by(name: &str) -> Option<(Object, SystemTime)> {
         Object::from_name(object)?,
         SystemTime::UNIX_EPOCH.checked_add(date)?,
     ))
-}
-
-/// For [`Object::upload`]. The `seed` would not do alone, since a server that restarts is given the same one again.
-pub(super) fn draw_upload(seed: u64) -> u32 {
-    (xxh3_64_with_seed(&since_1970().as_nanos().to_le_bytes(), seed) as u32).max(1)
-}
-
-fn since_1970() -> Duration {
-    let date = host::time::date().duration_since(SystemTime::UNIX_EPOCH);
-    date.unwrap_or_default()
 }
 
 /// A part that is not on this disk is copied or decoded as it is sent, and so needs no room here.

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{
+    escaped::Escaped,
     plot::{FaultChart, Line, Plot, Scale, TimeAxis},
     tables::Table,
 };
@@ -135,13 +136,4 @@ fn write_table(f: &mut Formatter<'_>, table: &Table) -> fmt::Result {
         })?;
     }
     writeln!(f, "\n</table>")
-}
-
-/// Text that a workload's author or a server chose.
-pub(super) struct Escaped<'a>(pub(super) &'a str);
-
-impl Display for Escaped<'_> {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0.replace('&', "&amp;").replace('<', "&lt;"))
-    }
 }

@@ -1,5 +1,6 @@
 //! The verdict, for three readers: a terminal, a script and a browser.
 
+mod escaped;
 mod html;
 mod plot;
 mod summary;

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{html::Escaped, tables::number};
+use super::{escaped::Escaped, tables::number};
 use crate::figures::Fault;
 
 const WIDTH: f64 = 1080.0;

@@ -3,6 +3,7 @@
 mod clock;
 mod commands;
 mod faults;
+mod mail;
 mod site_links;
 mod upgrade;
 
@@ -73,7 +74,7 @@ impl<'env> Stage<'env> {
         }
         spawner.hire(move || self.shape_site_links(link_changes));
         if let Some(mail) = self.workload.mail {
-            spawner.hire(move || crate::mail::play(self, mail));
+            spawner.hire(move || mail::play(self, mail));
         }
         spawner.hire(move || self.partition(partitions));
         spawner.hire(move || self.silence_the_archive(archive_outages));

@@ -11,7 +11,7 @@ use check::record::{Attack, AttackKind, Datagram, Seen, Time, Writer};
 use udp::{Incoming, Options, Outgoing, Socket, proxy::Header};
 
 use super::Overheard;
-use crate::{fleet::World, front};
+use crate::{front, world::World};
 
 /// Sources are numbered through this block of loopback addresses, and then through the ports.
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 192, 0, 0).to_bits();

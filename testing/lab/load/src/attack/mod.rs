@@ -19,7 +19,7 @@ use wire::{Initiator, MAX_DATAGRAM_BYTES, RootKey, Secret, SessionId, SignedHand
 use workload::Vehicle;
 
 use self::{injector::Injector, run::AttackRun};
-use crate::{Remote, decoder::AckKey, draws::Stream, fleet::World};
+use crate::{Remote, decoder::AckKey, draws::Stream, world::World};
 
 const MAX_JUNK_BYTES: usize = 1400;
 /// Hellos are made beforehand and reused, since making one costs as much as refusing it.

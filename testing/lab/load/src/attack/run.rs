@@ -7,7 +7,7 @@ use rand::Rng;
 use workload::{Action, Event, JunkKind, Run, Vehicle, VehicleFilter, Workload};
 
 use super::Overheard;
-use crate::{Remote, draws::seconds, fleet::World};
+use crate::{Remote, draws::seconds, world::World};
 
 /// It listens this far ahead, so that even slow vehicles have given it something by its first shot.
 const LEAD: Duration = Duration::from_secs(30);

@@ -25,10 +25,10 @@ use crate::{
     assignment::Seat,
     attack::Attackers,
     draws::Stream,
-    fleet::World,
     front::{self, Front},
     link::InFlight,
     wheel::{TICK, Wheel},
+    world::World,
 };
 
 /// Handshakes under way at once before time 0: enough to keep a core busy over a 100 ms link, and few

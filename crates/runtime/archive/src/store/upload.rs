@@ -5,7 +5,8 @@ use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 use futures_util::FutureExt;
 use object_store::{MultipartUpload, ObjectStoreExt, multipart::PartId, path::Path as Key};
 
-use crate::{Error, Store, store::TRANSFER_TIMEOUT};
+use super::{Store, TRANSFER_TIMEOUT};
+use crate::Error;
 
 /// S3 wants at least 5 MiB, and some stores want every part but the last to be the same size.
 const PART_BYTES: usize = 8 << 20;
@@ -32,7 +33,7 @@ enum Multipart {
 }
 
 impl<'a> Upload<'a> {
-    pub(crate) fn new(store: &'a Store, name: Key) -> Self {
+    pub(super) fn new(store: &'a Store, name: Key) -> Self {
         Self {
             store,
             name,

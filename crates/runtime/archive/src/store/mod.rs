@@ -1,5 +1,8 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
+mod upload;
+mod versions;
+
 use std::{
     any::Any,
     collections::VecDeque,
@@ -30,7 +33,9 @@ use types::Traffic;
 use url::{Host, Url};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Error, Location, Upload, credentials, versions::Versions};
+use self::versions::Versions;
+pub use self::{upload::Upload, versions::EarlierVersion};
+use crate::{Error, Location, credentials};
 
 /// For a request that carries no bytes. Somebody is waiting, and will give up after 4 s. A good store takes a tenth of this.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,7 +55,7 @@ pub struct Store {
     backend: Backend,
     client: Mutex<Option<Client>>,
     is_closed: watch::Sender<bool>,
-    pub(crate) counts: Counts,
+    counts: Counts,
     /// By their hashes, the latest first.
     remembered: Mutex<VecDeque<Remembered>>,
 }
@@ -103,7 +108,7 @@ impl Handles {
 }
 
 #[derive(Default)]
-pub(crate) struct Counts {
+struct Counts {
     requests: AtomicU64,
     failures: AtomicU64,
     bytes_read: AtomicU64,
@@ -497,7 +502,7 @@ impl Store {
     }
 
     /// For calls on a folder, which block for as long as its mount hangs. A task may use this too.
-    pub(crate) fn in_background<T: Send + 'static>(
+    fn in_background<T: Send + 'static>(
         &self,
         timeout: Duration,
         work: impl FnOnce() -> T + Send + 'static,
@@ -519,7 +524,7 @@ impl Store {
         })
     }
 
-    pub(crate) fn request<T>(
+    fn request<T>(
         &self,
         timeout: Duration,
         request: impl Future<Output = object_store::Result<T>>,
@@ -607,19 +612,19 @@ impl Store {
         )
     }
 
-    pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+    fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
         Ok(self.handles()?.objects)
     }
 
-    pub(crate) fn objects_sent_once(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+    fn objects_sent_once(&self) -> Result<Arc<dyn ObjectStore>, Error> {
         Ok(self.handles()?.sent_once)
     }
 
-    pub(crate) fn bucket(&self) -> Result<Option<Arc<dyn MultipartStore>>, Error> {
+    fn bucket(&self) -> Result<Option<Arc<dyn MultipartStore>>, Error> {
         Ok(self.handles()?.bucket)
     }
 
-    pub(crate) fn versions(&self) -> Result<Option<Arc<Versions>>, Error> {
+    fn versions(&self) -> Result<Option<Arc<Versions>>, Error> {
         match self.backend {
             Backend::Real { .. } => Ok(self.handles()?.versions),
             Backend::InMemory { .. } => Ok(None),

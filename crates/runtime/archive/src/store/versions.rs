@@ -17,7 +17,8 @@ use object_store::{
 };
 use serde::Deserialize;
 
-use crate::{Error, Store, TRANSFER_TIMEOUT};
+use super::{Store, TRANSFER_TIMEOUT};
+use crate::Error;
 
 /// Those that decide whether, and by what way, the store is reached.
 const CLIENT_SETTINGS: [ClientConfigKey; 6] = [
@@ -127,7 +128,7 @@ impl Store {
     }
 }
 
-pub(crate) struct Versions {
+pub(super) struct Versions {
     signer: AmazonS3,
     keys: Option<AwsCredentialProvider>,
     region: String,
