@@ -31,8 +31,8 @@ All 50 million reports were acknowledged, and 0.2% of queries failed. **The run 
 
 ## The second hour
 
-[A patch](the-soak.patch) has those caches forget what nobody has read for two to four minutes. It is finished, and passed eleven storms, but is not applied.
-A second hour ran on a development build that has it and the fix of bug 695. All 12 checks held, and nothing was still rising.
+Those caches now forget what nobody has read for two to four minutes.
+A second hour ran on a development build that has that and the fix of bug 695. All 12 checks held, and nothing was still rising.
 
 | In each ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|

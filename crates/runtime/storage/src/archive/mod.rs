@@ -134,6 +134,11 @@ impl ArchiveClient {
         }
     }
 
+    pub fn forget_idle(&self) {
+        let connection = lock(&self.connection).clone();
+        connection.inspect(|it| lock(&it.cache).forget_idle());
+    }
+
     /// Abandons every request, and waits for the threads. Call once the storage has been told to stop.
     pub fn close(&self) {
         lock(&self.connection)

@@ -26,6 +26,8 @@ pub struct Cache {
     ranges: BTreeMap<Start, (Fetched, u64)>,
     by_use: BTreeMap<u64, Start>,
     uses: u64,
+    /// What `uses` was at the last [`Self::forget_idle`].
+    uses_before: u64,
     bytes: usize,
     max_bytes: usize,
 }
@@ -51,6 +53,7 @@ impl Cache {
             ranges: BTreeMap::new(),
             by_use: BTreeMap::new(),
             uses: 0,
+            uses_before: 0,
             bytes: 0,
             max_bytes,
         }
@@ -89,6 +92,14 @@ impl Cache {
     /// For an object that was found damaged, and may be put right.
     pub fn forget(&mut self, object: Object) {
         self.remove_within(object, 0..u64::MAX);
+    }
+
+    /// Lets go of the ranges that have not been used since the last call.
+    pub fn forget_idle(&mut self) {
+        while let Some((_, &idle)) = self.by_use.range(..=self.uses_before).next() {
+            self.remove(idle);
+        }
+        self.uses_before = self.uses;
     }
 
     pub fn clear(&mut self) {
@@ -152,6 +163,20 @@ mod tests {
         assert_eq!(start_of(2, 45..50), None);
         cache.forget(object(1));
         assert_eq!((cache.bytes, cache.by_use.len()), (0, 0));
+    }
+
+    #[test]
+    fn a_range_that_nobody_reads_is_let_go_though_there_is_room() {
+        let mut cache = Cache::new(1 << 20);
+        insert(&mut cache, 1, 0..100);
+        insert(&mut cache, 2, 0..100);
+        cache.forget_idle();
+        cache.get(object(1), &(0..1));
+        insert(&mut cache, 3, 0..100);
+        cache.forget_idle();
+
+        let are_kept = [1, 2, 3].map(|number| cache.get(object(number), &(0..1)).is_some());
+        assert_eq!(are_kept, [true, false, true]);
     }
 
     #[test]

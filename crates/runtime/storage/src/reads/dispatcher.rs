@@ -37,6 +37,9 @@ const SLOTS_FOR_ARCHIVE: isize = 128;
 const MAX_WHOLE_PAGE_BYTES: usize = 256 << 10;
 /// How often timeouts are looked at, while there are any.
 const TICK: Duration = Duration::from_millis(25);
+/// The caches let go of what nobody has read for this long, or twice that. They would otherwise fill, in time, with parts
+/// that have been compacted or have expired.
+const CACHE_IDLE_AFTER: Duration = Duration::from_secs(120);
 
 pub enum Input {
     Read {
@@ -124,13 +127,19 @@ impl Dispatcher {
     }
 
     pub fn run(mut self, inputs: &mpsc::Receiver<Input>) {
+        let mut tidied_at = Instant::now();
         loop {
-            let input = if self.has_timeouts() {
-                inputs.recv_timeout(TICK).ok()
-            } else {
-                inputs.recv().ok()
+            if tidied_at.elapsed() >= CACHE_IDLE_AFTER {
+                tidied_at = Instant::now();
+                lock(&self.shared.decoded).forget_idle();
+                self.shared.session_filters.forget_idle();
+                self.shared.archive.forget_idle();
+            }
+            let wait = match self.has_timeouts() {
+                true => TICK,
+                false => CACHE_IDLE_AFTER,
             };
-            match input {
+            match inputs.recv_timeout(wait).ok() {
                 Some(Input::Stop) => return,
                 Some(Input::Read { id, read, came }) => {
                     self.route(PendingLookup::new(id, None, read, came))

@@ -43,6 +43,10 @@ impl SessionFilters {
         })
     }
 
+    pub fn forget_idle(&self) {
+        lock(&self.0).forget_idle();
+    }
+
     /// For a part that has been opened, and has none.
     pub fn on_miss(&self, part: &Part<'_>, session: SessionId) -> Result<(), Error> {
         let (id, fingerprint) = (part.id(), part.description().fingerprint);
