@@ -4,7 +4,7 @@
 and wake-ups. Only longer batches make fewer of those, and the wait was to grow no longer. But a third of the wait was timers. A leader proposed 5 ms into
 each interval, a follower wrote 5 ms after that, and each later hop waited out a rest of 4 ms or a turn of 2.
 
-**We cut the timers, and spent the time on intervals that are a third longer:** 67, 33 and 16.7 ms, where they were 50, 25 and 12.5.
+**We cut the timers, and spent the time on intervals that are a third longer:** 67 and 33 ms, where they were 50 and 25. [A busy server's](#a-busy-servers-interval) is 11.1 ms, where it was 12.5.
 
 | Rule | Why |
 |---|---|
@@ -45,6 +45,21 @@ A third more interval should have cost 4 ms, and cost 12. We took that for the l
 |---|---|---|
 | An idle server's second | 58.7, 55.1, 2.1 | 59.4, 55.3, 1.3 |
 | A report, at 200 a second for each server | 2.39, 2.53, 0.66 | 2.23, 2.15, 0.48 |
+
+## A busy server's interval
+
+It was 16.7 ms at first, and whole runs of `fleet.toml` then had a p99 of 39 to 45 ms, against 33 to 34 at `470dfff1`. So we timed three shorter settings of `3ae44d34`.
+The workload was `fleet.toml`'s rate from 480,000 vehicles, for 22 s. All five ran in turn, three times, on a 32-core VM, and passed their checks. The host was short of cores in the second round, and at times in the third.
+
+| Interval; proposing by; turns of | The median second's p99, ms | The run's p99, ms | CPU a report, µs | Frames a report, in the first round |
+|---|---|---|---|---|
+| `470dfff1` | 37.5, 240, 33 | 51, 380, 40 | 17.3, 18.7, 15.7 | 0.042 |
+| 16.7; 7; 2 ms | 33, 127, 37 | 35, 276, 521 | 12.1, 16.4, 14.3 | 0.037 |
+| **11.1; 7; 2 ms** | 29, 35.5, 29 | 29, 71, 30 | 13.3, 15.7, 13.9 | 0.046 |
+| 8.3; 5; 2 ms | 25, 31, 25 | 27, 42, 46 | 15.6, 16.9, 14.8 | 0.057 |
+| 11.1; 6; 1 ms | 25, 26, 25 | 26, 33, 38 | 15.2, 15.5, 14.6 | 0.051 |
+
+We took the first that beats the release's wait. It saves 4 ms for about 1 µs, and writes 1% more bytes. The next 4 ms would cost another 1 to 2 µs, and `turn_ms = 1` should give an operator most of that.
 
 ## Wrong guesses
 

@@ -206,5 +206,5 @@ The worst gap in what users call was here. `send` made 360,000 reads of its file
 | A profile-guided build | The training works, but `rustc` 1.95.0 then dies of SIGSEGV in LLVM's `AsmPrinter`, as it makes the final program. It did so on two machines. [The patch](what-a-report-costs.patch) has the script |
 | Fat LTO with one unit of code generation | It gave no program in the eight minutes that we allowed its build, so it is still not timed on a quiet machine |
 | Feed far followers lazily | The whole log is 18% of `share.toml`, and this would spare two replicas of five a third of their writes |
-| 90 batches a second at `fleet.toml`'s rate | It should take 5 ms off the p99, but adds CPU and bytes, whose aims are missed by more. We chose before the whole runs had shown the p99 to be worse, and never timed it |
+| 90 batches a second at `fleet.toml`'s rate | It should take 5 ms off the p99, but adds CPU and bytes, whose aims are missed by more. We chose before the whole runs had shown the p99 to be worse. It has since been [timed and taken](batches-without-timers.md#a-busy-servers-interval) |
 | Fewer bytes between sites | `paired` sends three copies of a 128-byte record, which is 384 bytes before any header, ack or heartbeat. 410 would need a relay inside a site |

@@ -82,7 +82,7 @@ const RATES_BY_LOAD: [(u64, Rates); 5] = [
     (1, rates(30, 30, 10, true)),
     (100, rates(15, 30, 30, true)),
     (2_000, rates(30, 30, 30, false)),
-    (6_000, rates(60, 60, 60, false)),
+    (6_000, rates(90, 90, 90, false)),
 ];
 
 /// What input is to do to a server that is between two turns.
