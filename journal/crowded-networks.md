@@ -63,7 +63,10 @@ This is `send` with random lines, through a relay to five servers of the dev pro
 | 32; 600 ms; 0.5 s; none | 1.12 | 1.19 | 1 |
 | 64; 300 ms; 2 s; 2% | 1.12 | 1.22 | 1 |
 | 300; 200 ms; 2 s; 2% | **1.31 to 1.48** | **1.54 to 1.82** | 6 |
-| The same, with [the patch](crowded-networks.patch) | 1.11 to 1.12 | 1.25 to 1.33 | 3 |
+| The same, when a receiver keeps what is behind a gap | 1.11 to 1.12 | 1.25 to 1.33 | 3 |
 
-**The rig was too kind,** because it has no gates. A real receiver refuses whatever waits for credit behind a packet that met a gap, and that Busy makes the vehicle go back.
-The patch stops that once the group is finalised, since the leader now keeps such packets. **It is not applied:** it has been through neither the storms nor the drills of backlogs.
+**The rig was too kind,** because it has no gates. A real receiver refused whatever waited for credit behind a packet that met a gap, and that Busy made the vehicle go back.
+It no longer does once the group is finalised, since the leader then keeps such packets.
+
+A second trial gained less. It sent 10,000 reports on a busy machine, with a release build for the old rule and a development build for the new. In three runs each, the bytes fell from 1.24 to 1.40 to between 1.11 and 1.25,
+and the time from 1.41 to 1.72 to between 1.29 and 1.52. We feared that the kept packets would shut out the one that fills the gap. But `wan-backlog.toml`, with 2% lost on every radio, cleared in 79 s against 74, in one run each.
