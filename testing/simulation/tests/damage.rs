@@ -247,6 +247,23 @@ fn a_running_server_finds_a_flipped_bit_in_its_log() {
 }
 
 /// Three servers that gave up their logs for it would stop their shards for good.
+/// After a blackout, its shards can elect nobody without it.
+#[test]
+fn a_server_that_finds_damage_in_its_log_mends_it_at_once() {
+    let (mut world, victim) = with_history(1);
+    let mut paths = world.files_on(victim).into_iter().map(|(path, _)| path);
+    let newest = paths.rfind(|it| it.ends_with(".raftlog")).unwrap();
+    world.inflict(Fault::DamageFile(victim, newest, Damage::Delete));
+    world.run_until(MINUTE, |world| {
+        (world.disk_failures(victim) == 0).then(|| "the damage is unnoticed".into())
+    });
+
+    world.run_for(SECOND);
+
+    assert!(world.health_of(victim).is_some(), "it is still out");
+    assert_heals(&mut world);
+}
+
 #[test]
 fn a_disk_that_refuses_writes_for_a_while_costs_no_log() {
     let in_each_file = |calls| [".raftlog", ".rewrite", "synced"].map(|paths| (calls, paths));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use directory::{Archive, LogId};
 use server::{Request, Rollback};
 use wire::SessionId;
-use wrenfield_simulation::{Fault, Shape, StoreFault, World};
+use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const A_DAY_S: u64 = 86_400;
@@ -255,4 +255,24 @@ fn a_pause_stops_routine_backups_and_deletions_but_a_revocation_in_it_survives_a
     (0..2).for_each(|it| world.push_reports(it, 1));
     world.run_for(seconds(30));
     assert_eq!([0, 1].map(|it| world.acked(it)), [acked[0], acked[1] + 1]);
+}
+
+/// To hand over to a stand-in would take over 8 s.
+#[test]
+fn no_one_request_that_stalls_holds_up_a_shard_after_a_blackout() {
+    const STEP: Duration = Duration::from_millis(200);
+    let mut world = archiving(1);
+    for steps in 0..10 {
+        for fault in [Fault::CutPower, |id| Fault::Restart(id, OnDisk::Kept)] {
+            let servers = world.servers().into_iter();
+            servers.for_each(|id| world.inflict(fault(id)));
+        }
+        world.run_for(STEP * steps);
+
+        world.inflict(Fault::Store(StoreFault::Stalls, STEP));
+
+        world.run_for(seconds(6));
+        (0..12).for_each(|vehicle| world.push_reports(vehicle, 1));
+        world.run_until_acked(seconds(2));
+    }
 }

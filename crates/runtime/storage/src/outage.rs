@@ -55,10 +55,13 @@ impl Outage {
         let is_abandoned = Arc::new(AtomicBool::new(false));
         let (data_dir, gives_up) = (data_dir.clone(), is_abandoned.clone());
         let thread = thread::spawn("outage", move || {
+            // To wait would cure no damage. Nor can this spin, since a scrubber rests before it looks.
+            let is_damaged =
+                (failed.iter()).any(|it| it.shared.is_log_damaged.load(Ordering::Relaxed));
             drop(failed);
-            let mut is_halfway = data_dir.failed_reads().is_halfway();
+            let mut is_prompt = is_damaged || data_dir.failed_reads().is_halfway();
             loop {
-                thread::sleep(match mem::take(&mut is_halfway) {
+                thread::sleep(match mem::take(&mut is_prompt) {
                     true => PROMPT_RETRY,
                     false => RETRY_INTERVAL,
                 });

@@ -46,6 +46,8 @@ pub struct Shared {
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
     pub scrub: Mutex<scrub::Progress>,
+    /// Whether the log's scrubber has ended this storage, for damage that the next opening mends.
+    pub is_log_damaged: AtomicBool,
     /// Taken away by the first failure, so that nothing is reported as done after it.
     notify: Mutex<Option<Notify>>,
     replicas: Mutex<BTreeMap<LogId, Arc<Replica>>>,
@@ -79,6 +81,7 @@ impl Shared {
             copy_limits,
             measured: Mutex::default(),
             scrub: Mutex::default(),
+            is_log_damaged: AtomicBool::new(false),
             notify: Mutex::new(Some(notify)),
             replicas: Mutex::default(),
             opening: Mutex::default(),

@@ -3,7 +3,7 @@
 //! Only the first after a blackout is [waited for](super::rollback). The rest let snapshots of a running group be
 //! noticed too. A pause stops none of them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use directory::GroupVersion;
 use rand::Rng;
@@ -22,6 +22,9 @@ const RENEW_EVERY: Duration = Duration::from_secs(60);
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 /// So that a fleet's registration, or a store that fails at once, costs few requests.
 const REST: Duration = Duration::from_millis(500);
+/// An attempt is several requests in a row, and any may stall. So a shard that waits for one begins another beside it.
+const HEDGE_AFTER: Duration = Duration::from_secs(1);
+const MAX_UNDER_WAY: usize = 3;
 
 /// The last entry that a replica has applied, apart from Raft's own.
 #[derive(Clone, Copy)]
@@ -34,10 +37,12 @@ pub(super) struct LastEntry {
 
 /// Of one leader's term.
 pub(super) struct Footprints {
-    /// Of the object that this leader writes over, so that a copy of the store never finds a name gone.
+    /// Of the object that this leader writes over, so that a copy of the store never finds a name gone. An attempt
+    /// gives it back only if it succeeds. Otherwise it may yet arrive, and must not replace a later one.
     name: Option<u64>,
     last: Option<(Attempt, Footprinted)>,
-    under_way: Option<Attempt>,
+    /// By name. An attempt is forgotten once another has been answered, but keeps its place until it ends.
+    under_way: BTreeMap<u64, Option<Attempt>>,
     /// How many [`BackUp`](super::state::Command::BackUp) commands have been applied.
     requests: u64,
     is_behind_the_backup: bool,
@@ -74,7 +79,7 @@ impl Footprints {
         Self {
             name: None,
             last: None,
-            under_way: None,
+            under_way: BTreeMap::new(),
             requests: 0,
             is_behind_the_backup: false,
             first_at: now + FIRST_AFTER,
@@ -105,14 +110,17 @@ impl Footprints {
     }
 
     pub fn on_done(&mut self, name: u64, outcome: Result<Footprinted, String>, now: Duration) {
-        let Some(attempt) = self.under_way.take_if(|_| self.name == Some(name)) else {
+        let Some(attempt) = self.under_way.remove(&name).flatten() else {
             return;
         };
         self.not_before = now + REST;
         match outcome {
-            Ok(outcome) => (self.last, self.obstacle) = (Some((attempt, outcome)), None),
-            // It may yet arrive, and must not replace a later one.
-            Err(why) => (self.name, self.obstacle) = (None, Some(why)),
+            Ok(outcome) => {
+                (self.last, self.obstacle) = (Some((attempt, outcome)), None);
+                self.name = Some(name);
+                self.under_way.values_mut().for_each(|it| *it = None);
+            }
+            Err(why) => self.obstacle = Some(why),
         }
     }
 }
@@ -143,8 +151,10 @@ impl Shard {
             self.footprints.obstacle = None;
             return None;
         }
-        let is_due = self.owes_a_footprint(replica, cx)
-            || self.is_footprint_stale(cx) && self.as_leader(replica, cx).is_some();
+        if self.owes_a_footprint(replica, cx) {
+            return self.attempt_footprint(MAX_UNDER_WAY, cx);
+        }
+        let is_due = self.is_footprint_stale(cx) && self.as_leader(replica, cx).is_some();
         is_due.then(|| self.leave_footprint(cx))?
     }
 
@@ -164,21 +174,27 @@ impl Shard {
 
     /// Whatever a replica has applied is committed, so a follower may leave one too.
     pub(super) fn leave_footprint(&mut self, cx: &Context) -> Option<Job> {
-        if self.footprints.under_way.is_some() || cx.now < self.footprints.not_before {
+        self.attempt_footprint(1, cx)
+    }
+
+    fn attempt_footprint(&mut self, at_once: usize, cx: &Context) -> Option<Job> {
+        if self.footprints.under_way.len() >= at_once || cx.now < self.footprints.not_before {
             return None;
         }
         let (log, ours) = (self.outline(cx), &mut self.footprints);
-        ours.under_way = Some(Attempt {
+        let attempt = Attempt {
             footprint: log.end,
             url: cx.directory().store_of(cx.me)?.clone(),
             began: cx.now,
             requests: ours.requests,
             stage: self.state.stage,
-        });
-        ours.is_behind_the_backup = false;
+        };
+        let name = ours.name.take().unwrap_or_else(|| self.rng.random());
+        ours.under_way.insert(name, Some(attempt));
+        (ours.is_behind_the_backup, ours.not_before) = (false, cx.now + HEDGE_AFTER);
         Some(Job::LeaveFootprint {
             shard: self.id,
-            name: *ours.name.get_or_insert_with(|| self.rng.random()),
+            name,
             log,
         })
     }

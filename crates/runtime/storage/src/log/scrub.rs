@@ -6,6 +6,7 @@
 use std::{
     io::{self, ErrorKind},
     path::Path,
+    sync::atomic::Ordering,
     time::Duration,
 };
 
@@ -22,6 +23,11 @@ const BYTES_PER_S: u64 = 8 << 20;
 impl Log {
     /// Fails if anything that was synced is wrong. The next start finds out whether the replicas needed it.
     pub(super) fn keep_scrubbing(&self, shared: &Shared) -> Result<(), Failure> {
+        let note = |_: &Failure| shared.is_log_damaged.store(true, Ordering::Relaxed);
+        self.scrub_until_damaged(shared).inspect_err(note)
+    }
+
+    fn scrub_until_damaged(&self, shared: &Shared) -> Result<(), Failure> {
         let Some(synced) = &self.files.synced else {
             return Ok(());
         };
