@@ -232,7 +232,7 @@ groups:
         expr: increase(wrenfield_dropped_total{reason="invalid_directory"}[10m]) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} was sent a directory that no honest server would send. See 'A stolen server' in the guide."
+          summary: "{{ $labels.instance }} was sent a directory that no honest server would send, or its log says that it drafted one. See 'A stolen server' in the guide."
 
       - alert: WrenfieldInvalidEntry
         expr: increase(wrenfield_dropped_total{reason="invalid_entry"}[10m]) > 0

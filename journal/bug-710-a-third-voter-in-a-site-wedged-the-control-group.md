@@ -13,4 +13,13 @@ The first guess was that the shard's history had not moved. The shard had in fac
 Taking a server back now keeps to two voters a site, as every other kind of move did. A planned move that breaks that rule is also dropped before it reaches the draft, and fails a debug build.
 The test is `a_server_that_is_leaving_is_not_taken_back_as_its_sites_third_voter`.
 
-A draft that is invalid for any other reason still stops the leader in silence. We know of one such reason, which is a counter that a thief has left at its ceiling.
+## A draft that is invalid for any other reason
+
+We know of one such reason, which is a counter that a thief has left at its ceiling. The leader now drops an invalid draft, as a change of leader would. Whoever asked for a change asks until it is committed.
+It counts the draft under `invalid_directory`, which has an alert, and logs the reason once a term.
+
+To drop the draft is not enough, since the planner would spoil the next one too. So the leader at once proposes a draft that has only new seeds and what the root has signed. It then plans nothing for 5 s, which lets other changes through.
+
+Two limits remain. A plan is dropped whole, so one move that is always invalid holds up the others. And if the directory's own version is at its ceiling, nothing can be proposed until a fresh rekey.
+
+The test is `a_draft_that_is_invalid_is_counted_and_stops_neither_seeds_nor_other_changes`.

@@ -364,3 +364,37 @@ fn a_leader_that_has_missed_rolls_of_the_root_does_not_take_its_shard_back_to_an
         assert_eq!(world.status_of(log).epoch, rolled, "after {rolls} rolls");
     }
 }
+
+/// No log can move without passing its ceiling, so each plan makes the control leader's draft invalid.
+#[test]
+fn a_draft_that_is_invalid_is_counted_and_stops_neither_seeds_nor_other_changes() {
+    let shape = Shape {
+        seed_period: Duration::from_secs(2),
+        ..Shape::calm(5, 2, 6)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(TIMEOUT);
+    steal(
+        &mut world,
+        &[|it| each_log(it, |log| log.revision = Directory::first_revision_of(1) - 1)],
+    );
+    // The next leader drafts from the lie.
+    let leader = world.directory().layout.control.target[0];
+    world.inflict(Fault::Restart(leader, OnDisk::Kept));
+    world.run_for(Duration::from_secs(5));
+    world.inflict(Fault::Remove(THIEF));
+    world.run_for(Duration::from_secs(10));
+    let keys_until = |it: &Directory| it.seeds.last_until(&it.schedule);
+    let before = keys_until(world.directory());
+
+    world.retain(YEAR);
+    // Seeds are minted about 75 s' worth at a time.
+    world.run_for(Duration::from_secs(90));
+
+    assert!(keys_until(world.directory()) > before);
+    assert!(world.directory().retention.is_some());
+    let invalid = server::Dropped::InvalidDirectory;
+    assert!(world.count(|it| it.dropped.get(&invalid).copied().unwrap_or(0)) > 0);
+    world.inflict(Fault::FreshRekey);
+    world.run_until_whole(TIMEOUT);
+}

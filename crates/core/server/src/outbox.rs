@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use directory::{Directory, ServerId};
+use directory::{Directory, Invalid, ServerId};
 
 use crate::{Answer, Handshake, Job, LogBatch, Proofs, Refusal, Replies, RequestId};
 
@@ -25,4 +25,6 @@ pub struct Outbox {
     pub answers: Vec<(RequestId, Result<Answer, Refusal>)>,
     /// Set on the first turn, and whenever the directory changes.
     pub directory: Option<Arc<Directory>>,
+    /// For the operator: why this server, which leads the control group, has begun to drop its drafts of the directory.
+    pub invalid_draft: Option<Invalid>,
 }

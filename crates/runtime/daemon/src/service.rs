@@ -323,7 +323,14 @@ impl<'p> Service<'p> {
             handshakes,
             answers,
             directory,
+            invalid_draft,
         } = &mut self.out;
+        if let Some(why) = invalid_draft.take() {
+            tracing::error!(
+                "the control group has dropped a draft of the directory, since {why}. Moves may not finish. If a server \
+                 may have been stolen, see 'A stolen server' in the guide; otherwise report this as a bug"
+            );
+        }
         if let Some(directory) = directory.take() {
             self.mesh
                 .set_members(Members::new(&directory.layout, &self.access.revoked), now);

@@ -4,6 +4,7 @@
 //! takes operators' changes. No report waits on any of this.
 
 mod changes;
+mod draft;
 mod leader;
 mod slow_cap;
 mod splits;
@@ -12,7 +13,6 @@ use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use directory::{Directory, LoadHistory, LogId, RecentRates, ServerId};
-use keys::Seeds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use replication::{Checkpointed, Replica};
@@ -28,15 +28,6 @@ use crate::{
     messages::{Call, Message, Reply, RequestBody, Requester},
     rpc::Rpc,
 };
-
-/// Every server checks and saves each directory whole. So after one of this size, changes are left to gather for as long
-/// as 100 kB a second would take, and at most a second. One of about 200 servers or fewer is not worth any delay.
-fn pause_after(bytes: usize) -> Duration {
-    match bytes {
-        ..20_000 => Duration::ZERO,
-        _ => Duration::from_millis((bytes as u64 / 100).min(1000)),
-    }
-}
 
 fn checkpoint_of(directory: Bytes, at: Checkpointed) -> Checkpoint {
     Checkpoint {
@@ -149,10 +140,7 @@ impl Control {
         let term = replica.leading();
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.leader = term.map(|term| {
-                let draft = match &self.committed {
-                    Some(committed) => committed.merged(cx.directory()),
-                    None => Directory::clone(cx.directory()),
-                };
+                let draft = draft::begin(self.committed.as_ref(), cx);
                 let mut loads = LoadHistory::default();
                 loads.inherit(self.rates(cx).unwrap_or_default(), draft.autosplit, cx.now);
                 Leader::new(term, draft, loads, cx.now)
@@ -255,66 +243,33 @@ impl Control {
         }
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc, out: &mut Outbox) {
+    pub fn tick(
+        &mut self,
+        replica: &mut Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+        out: &mut Outbox,
+    ) {
         let Some(leader) = self.leader.as_mut().filter(|_| cx.holds_lease(replica)) else {
             return;
         };
-        let draft = &mut leader.draft;
-        if cx.directory().signed.recovered_in() > draft.signed.recovered_in() {
-            *draft = draft.merged(cx.directory());
-        }
-        draft.learn_without_quorum(cx.directory());
-        draft.keep_to_the_mandate();
-        draft.layout.list_heirs();
-        if replica.is_short() {
-            // The lost entries may have raised the age, and what expires cannot be had back.
-            draft.retention = None;
-        }
-        if let Some(stamp) = cx.stamp() {
-            if draft.latest_series() > draft.seeds.series()
-                && let Some(secret) = cx.gossip.secret_of(draft.latest_key())
-            {
-                draft.seeds = Seeds::new(
-                    secret.handshake.clone(),
-                    &draft.schedule,
-                    stamp.time(),
-                    &mut self.rng,
-                );
-            }
-            draft
-                .seeds
-                .mint_ahead(&draft.schedule, stamp.time(), &mut self.rng);
-            draft.seeds.erase_ended(&draft.schedule, stamp.time());
-        }
+        let committed = self.committed.as_ref();
+        draft::keep_current(&mut leader.draft, replica, cx, &mut self.rng);
+        leader.draft.layout.list_heirs();
         leader.tick(cx, rpc, out);
-        if replica.applied() >= leader.proposed
-            && cx.now >= leader.next_proposal
-            && self.committed.as_ref() != Some(&leader.draft)
-        {
-            let series = leader.draft.latest_series();
-            let is_new_series = self
-                .committed
-                .as_ref()
-                .is_some_and(|last| series > last.latest_series());
-            if is_new_series && !leader.is_secret_saved(series, replica.is_short(), cx.now) {
-                return;
-            }
-            let version = (leader.draft.version + 1).max(Directory::first_version_of(series));
-            let next = Directory {
-                version,
-                ..leader.draft.clone()
-            };
-            // It is not valid if a thief has left a counter at its ceiling. A fresh rekey raises that.
-            if cx.directory().check(&next).is_err() {
-                return;
-            }
-            let encoded = encode(&next);
-            let pause = pause_after(encoded.len());
-            if let Some(index) = replica.propose(encoded) {
-                leader.proposal = Some(next.clone());
-                (leader.draft, leader.proposed) = (next, index);
-                leader.next_proposal = cx.now + pause;
-            }
+        let Err(why) = draft::propose(leader, committed, replica, cx) else {
+            return;
+        };
+        // Whatever spoilt the draft may do so again, so the seeds are proposed before anything else touches the next.
+        counters.count(Dropped::InvalidDirectory);
+        if leader.start_over(draft::begin(committed, cx), why, cx.now) {
+            out.invalid_draft = Some(why);
+        }
+        draft::keep_current(&mut leader.draft, replica, cx, &mut self.rng);
+        if draft::propose(leader, committed, replica, cx).is_err() {
+            // A thief has left the version itself at its ceiling. A fresh rekey raises that.
+            leader.next_proposal = cx.now + CHECK_IN_INTERVAL;
         }
     }
 
