@@ -1,13 +1,28 @@
-# Bug 702: small pieces are repaired slowly
+# Bug 702: small pieces were repaired slowly
 
-Status: open. Found by a sweep of new storms: seed 400041, which replays at commit 0ca9cfe3.
+Status: fixed. Found by a sweep of new storms: seed 400041, which replays at commit 0ca9cfe3.
 
-After two servers return on old disks, the group is not whole within the storm's 90 s. No report is lost, and `status` shows the segments that have too few spare disks.
+After two servers returned on old disks, the group was not whole within the storm's 90 s. No report was lost. Server 20 made two pieces a second, and the median piece had 322 bytes.
 
-Repair is not stuck. Server 20 makes 210 pieces at a steady two a second, all for segments with no disk to spare, and none of those tasks fails. Shard 1, which the failure names, has one to spare, so it rightly waits.
-The median piece has 322 bytes. But a server has two workers for repair, and each asks its peers about a piece one at a time (`Sources::copy_of`), and again for each piece that it decodes from.
-So we take round trips to be the limit. We did not time the steps of a task.
+We timed that server's 746 tasks. They took 305 s, of which 278 s went on 4,907 requests to peers, one at a time. Of those, 3,763 only asked whether a peer had a piece, and took 217 s.
+For each piece that nobody had, a task asked all six peers in turn. With two disks lost, that made up to 18 round trips a task, and a server has two workers.
 
-The storms' tiny flushes make this far worse than pieces of the usual size would.
+## The fix
 
-No fix has been written or tested. Ask all peers at once, or repair several small pieces at a time.
+1. A task first asks only the servers that the manifest gives each piece to. It asks the rest only if those have neither the piece nor three others.
+   The cost is that a piece which only some other peer has is now decoded, from three times the bytes. That takes a move which is changed half way.
+2. Four more workers take only pieces of at most 8 KiB.
+
+The test is `small_pieces_are_repaired_in_about_one_round_trip_each`. Two of five disks are emptied, and one of them gets 79 pieces back.
+
+| | Simulated time for each piece, in round trips |
+|---|---|
+| Before | 5.4 |
+| The first change alone | 3.1 |
+| The second alone | 1.9 |
+| Both | 1.1 |
+
+## What we did not build
+
+- **Asking all peers at once.** It needs a thread or a pipeline for each peer, and a task would then always wait for a peer that had just died. Not asking is simpler.
+- **More workers for pieces of any size.** Each worker may have 16 KiB on its way whatever its credit, so fresh reports would wait longer on a narrow link.

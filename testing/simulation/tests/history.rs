@@ -446,3 +446,36 @@ fn history_outlives_the_only_two_disks_that_have_a_piece_of_every_flush() {
     world.run_until_acked(seconds(60));
     assert_eq!(world.readable(BUSY).len() as u64, world.acked(BUSY));
 }
+
+#[test]
+fn small_pieces_are_repaired_in_about_one_round_trip_each() {
+    const ROUND_TRIP: Duration = Duration::from_millis(160);
+    let shape = Shape {
+        flush_bytes: 4 << 10,
+        delay_a_site: ROUND_TRIP / 2,
+        periods_ms: &[300],
+        ..Shape::calm(5, 1, 12)
+    };
+    let mut world = World::new(1, shape);
+    (world.is_reporting, world.is_reading) = (true, false);
+    world.run_for(seconds(20));
+    world.is_reporting = false;
+    world.run_until_whole(seconds(120));
+    world.run_for(seconds(30));
+    let victims = [ServerId(1), ServerId(2)];
+    let pieces = world.pieces_on(victims[0]).len() as u32;
+    assert!(pieces >= 30, "{pieces} pieces are too few to tell");
+
+    (victims.iter()).for_each(|id| world.inflict(Fault::Restart(*id, OnDisk::Empty)));
+    let [_, took] = [1, pieces].map(|wanted| {
+        world.run_until(seconds(120), |world| {
+            let held = world.pieces_on(victims[0]).len() as u32;
+            (held < wanted).then(|| format!("it has {held} pieces of {wanted}"))
+        })
+    });
+
+    let round_trips = took.div_duration_f64(ROUND_TRIP * pieces);
+    assert!(round_trips < 1.5, "{round_trips} for each of {pieces}");
+    world.run_until_whole(seconds(60));
+    world.audit();
+}

@@ -263,11 +263,16 @@ impl Storage {
 
 fn start_upkeep(shared: &Arc<Shared>) -> Threads {
     let repair = |shared: &Shared| tasks::keep_working(shared, WorkerPool::Repair);
+    let repair_small = |shared: &Shared| tasks::keep_working(shared, WorkerPool::SmallRepair);
     let mut threads = Threads::default();
     for (name, keep_up) in [
         // One can write while the other waits for a peer.
         ("repair", repair as fn(&Shared)),
         ("repair", repair),
+        ("repair-small", repair_small),
+        ("repair-small", repair_small),
+        ("repair-small", repair_small),
+        ("repair-small", repair_small),
         ("compact", |shared| {
             thread::lower_priority();
             tasks::keep_working(shared, WorkerPool::Compaction)

@@ -45,6 +45,14 @@ pub struct Sources<'a> {
     files: Box<dyn PeerFiles + 'a>,
 }
 
+/// Which peers are asked for a piece.
+#[derive(Clone, Copy, PartialEq)]
+enum Ask {
+    /// Those that the manifest gives it to.
+    ItsHolders,
+    All,
+}
+
 impl<'a> Sources<'a> {
     /// For background work, which waits for peers.
     pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId]) -> Self {
@@ -97,16 +105,21 @@ impl<'a> Sources<'a> {
         id: PieceId,
         parts: Option<[Description; PARTS]>,
     ) -> Result<Source<'_>, Error> {
-        match (
-            self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts))),
-            parts,
-        ) {
-            (Err(Error::Unavailable(_)), Some(parts)) => match self.derive(segment, id, &parts) {
-                Err(Error::Unavailable(_)) => self.patch_together(segment, id, parts),
-                derived => derived,
-            },
-            (copy, _) => copy,
+        let Some(parts) = parts else {
+            return self.copy_of(segment, id, None, Ask::All);
+        };
+        // Other peers seldom have a piece, and each takes a round trip to say so.
+        let first = (self.files.waits() && segment.durable.is_some()).then_some(Ask::ItsHolders);
+        for ask in first.into_iter().chain([Ask::All]) {
+            let found = match self.copy_of(segment, id, Some(id.piece.description(&parts)), ask) {
+                Err(Error::Unavailable(_)) => self.derive(segment, id, &parts, ask),
+                copy => copy,
+            };
+            if !matches!(found, Err(Error::Unavailable(_))) {
+                return found;
+            }
         }
+        self.patch_together(segment, id, parts)
     }
 
     /// Uses what is sound of the holders' damaged pieces too.
@@ -121,7 +134,7 @@ impl<'a> Sources<'a> {
             let (id, description) = (PieceId { piece, ..id }, piece.description(&parts));
             let whole = match segment.lost.contains(piece) {
                 true => Ok(Box::new(Bytes::new()) as Source),
-                false => self.copy_of(segment, id, Some(description)),
+                false => self.copy_of(segment, id, Some(description), Ask::All),
             };
             if !matches!(whole, Err(Error::Unavailable(_))) {
                 found.push(whole.map(|file| (piece, file)));
@@ -190,6 +203,7 @@ impl<'a> Sources<'a> {
         segment: &Segment,
         id: PieceId,
         parts: &[Description; PARTS],
+        ask: Ask,
     ) -> Result<Source<'_>, Error> {
         let mut others = Vec::from_iter(
             (Pieces::ALL - id.piece.into())
@@ -201,7 +215,7 @@ impl<'a> Sources<'a> {
         for other in others {
             let file = match segment.lost.contains(other.piece) {
                 true => Ok(Box::new(Bytes::new()) as Source),
-                false => self.copy_of(segment, other, Some(other.piece.description(parts))),
+                false => self.copy_of(segment, other, Some(other.piece.description(parts)), ask),
             };
             match file {
                 Err(Error::Unavailable(_)) => continue,
@@ -232,17 +246,18 @@ impl<'a> Sources<'a> {
         segment: &Segment,
         id: PieceId,
         expected: Option<Description>,
+        ask: Ask,
     ) -> Result<Source<'_>, Error> {
         let is_expected = |description| expected.is_none_or(|expected| expected == description);
         if self.folder.description(id).is_some_and(is_expected) {
             return Ok(Box::new(self.folder.checked(id)?));
         }
+        let holds = |peer: &ServerId| {
+            (segment.durable).is_some_and(|durable| durable.holders.of(*peer).contains(id.piece))
+        };
         let mut peers = self.peers.clone();
-        peers.sort_by_key(|peer| {
-            !segment
-                .durable
-                .is_some_and(|durable| durable.holders.of(*peer).contains(id.piece))
-        });
+        peers.retain(|peer| ask == Ask::All || holds(peer));
+        peers.sort_by_key(|peer| !holds(peer));
         for peer in peers {
             if let Some(description) = self.files.describe(peer, id)?.filter(|it| is_expected(*it))
             {
