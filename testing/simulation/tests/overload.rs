@@ -177,8 +177,7 @@ fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
 
 /// The same bounds, on seeds that nobody has chosen.
 #[test]
-#[should_panic(expected = "is out of bounds")]
-fn known_issue_107_every_surge_keeps_to_its_bounds() {
+fn every_surge_keeps_to_its_bounds() {
     for seed in 1..=64 {
         // It panics if the backlogs do not clear in time.
         let waits = std::panic::catch_unwind(|| waits_during_a_surge(seed));

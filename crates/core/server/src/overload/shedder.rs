@@ -66,10 +66,11 @@ impl Shedder {
         Ok(())
     }
 
-    /// What bulk must go by. The turns that refusals have made quick are no room for it.
+    /// What bulk must go by. The turns that refusals have made quick are no room for it, while the vehicles that
+    /// were refused are still away. After that they are, or each moment of shedding would leave the loop idle for seconds.
     pub fn lag(&self, now: Duration) -> Duration {
-        self.waited
-            .max(TARGET * u32::from(now < self.overloaded_until))
+        let is_spared = now < self.overloaded_until && self.waitlist.is_awaiting_any(now);
+        self.waited.max(TARGET * u32::from(is_spared))
     }
 
     pub fn waited(&self) -> Duration {
@@ -94,6 +95,18 @@ mod tests {
             let admits = |&nth: &u64| shedder.admit(SessionId(nth), reports, at(turns)).is_ok();
             (0..100).filter(admits).count()
         })
+    }
+
+    /// Bug 107.
+    #[test]
+    fn bulk_is_held_back_only_until_the_refused_vehicles_are_due_again() {
+        let (mut shedder, ms) = (Shedder::default(), Duration::from_millis);
+        (0..=10).for_each(|turn| shedder.observe(ms(150), ms(100 * turn)));
+        let wait = shedder.admit(SessionId(1), 1, ms(1000)).unwrap_err();
+        shedder.observe(ms(1), ms(1010));
+
+        let lags = [ms(1010), ms(1000) + wait].map(|now| shedder.lag(now));
+        assert_eq!(lags, [TARGET, ms(1)]);
     }
 
     #[test]

@@ -74,6 +74,11 @@ impl Waitlist {
         run.map_or(Duration::ZERO, |it| it.until.min(now) - it.since)
     }
 
+    /// Whether some vehicle is still keeping away, as it was told to.
+    pub fn is_awaiting_any(&self, now: Duration) -> bool {
+        self.run.is_some_and(|it| now < it.until)
+    }
+
     fn standing(&self, now: Duration) -> Option<Run> {
         self.run.filter(|it| now < it.until + RETURNS_WITHIN)
     }
