@@ -43,6 +43,7 @@ mod small_queries;
 mod splits;
 mod stalls;
 mod status;
+mod stolen_time;
 mod stories;
 mod storms;
 mod theft;

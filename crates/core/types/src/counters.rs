@@ -30,6 +30,9 @@ pub struct Counters {
     /// Only the metrics give these.
     #[serde(skip)]
     pub latencies: crate::Latencies,
+    /// Likewise: for how long the loop has neither run nor chosen to sleep.
+    #[serde(skip)]
+    pub waited_for_core: std::time::Duration,
     /// Likewise: how many commands have entered each state in shards led from here.
     #[serde(skip)]
     pub commands: BTreeMap<crate::mail::State, u64>,

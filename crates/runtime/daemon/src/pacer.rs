@@ -1,10 +1,10 @@
 //! When a turn starts. A wake-up costs as much as handling dozens of reports, so while input keeps
 //! coming the loop sleeps out each turn's length and then takes it all at once.
 
-use std::{io, thread, time::Duration};
+use std::{io, mem, thread, time::Duration};
 
 use mio::{Events, Poll, Registry, event::Event};
-use server::Rest;
+use server::{CpuTime, Rest};
 
 use crate::clock;
 
@@ -30,6 +30,10 @@ pub struct Pacer {
     busy: bool,
     /// The last wait was to be longer than a turn's length.
     has_rested: bool,
+    /// The last reading, when that was, and for how long the loop has chosen to sleep since.
+    cpu: CpuTime,
+    cpu_read_at: Option<Duration>,
+    slept: Duration,
 }
 
 impl Pacer {
@@ -42,11 +46,23 @@ impl Pacer {
             last_start: Duration::ZERO,
             busy: false,
             has_rested: false,
+            cpu: CpuTime::default(),
+            cpu_read_at: None,
+            slept: Duration::ZERO,
         })
     }
 
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
+    }
+
+    /// The kernel charges stolen time to no thread. So a wait for a core is whatever work and sleep do not account for.
+    pub fn cpu_time(&mut self) -> CpuTime {
+        let (now, used) = (clock::now(), clock::thread_cpu());
+        let passed = now - self.cpu_read_at.replace(now).unwrap_or(now);
+        let worked = used.saturating_sub(mem::replace(&mut self.cpu.used, used));
+        self.cpu.waited += passed.saturating_sub(worked + mem::take(&mut self.slept));
+        self.cpu
     }
 
     /// Returns when the next turn should start, having passed on what is ready. Only input that is backing
@@ -74,12 +90,12 @@ impl Pacer {
             NextTurn::AtOnce => self.poll(Duration::ZERO, &mut note)?,
             // Either order would be right. Guessing it makes one wake-up a turn instead of two.
             _ if self.busy || deadline <= earliest => {
-                sleep_until(earliest);
+                self.sleep_until(earliest);
                 self.poll(deadline, &mut note)?;
             }
             _ => {
                 self.poll(deadline, &mut note)?;
-                if sleep_until(earliest) {
+                if self.sleep_until(earliest) {
                     self.poll(Duration::ZERO, &mut note)?;
                 }
             }
@@ -91,19 +107,24 @@ impl Pacer {
 
     fn poll(&mut self, deadline: Duration, note: &mut impl FnMut(&Event)) -> io::Result<()> {
         loop {
-            match self.poll.poll(
-                &mut self.events,
-                Some(deadline.saturating_sub(clock::now())),
-            ) {
+            let began = clock::now();
+            let timeout = deadline.saturating_sub(began);
+            let polled = self.poll.poll(&mut self.events, Some(timeout));
+            // The kernel is given whole milliseconds.
+            let asked = Duration::from_millis(timeout.as_micros().div_ceil(1000) as u64);
+            self.slept += asked.min(clock::now() - began);
+            match polled {
                 // Ask again: after SIGCONT, a turn without its input would take every peer for silent.
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 polled => return polled.map(|()| self.events.iter().for_each(note)),
             }
         }
     }
-}
 
-/// Returns whether there was any time left.
-fn sleep_until(time: Duration) -> bool {
-    time.checked_sub(clock::now()).map(thread::sleep).is_some()
+    /// Returns whether there was any time left.
+    fn sleep_until(&mut self, time: Duration) -> bool {
+        let left = time.checked_sub(clock::now());
+        self.slept += left.unwrap_or_default();
+        left.map(thread::sleep).is_some()
+    }
 }

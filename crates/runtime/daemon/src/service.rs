@@ -180,7 +180,7 @@ impl<'p> Service<'p> {
         let takes_readings = now >= self.cpu_read_at + READ_CPU_EVERY;
         if takes_readings {
             self.cpu_read_at = now;
-            self.server.on_cpu_time(now, clock::thread_cpu());
+            self.server.on_cpu_time(now, self.process.pacer.cpu_time());
             (self.server).on_bytes_copied(self.storage.copy_source().bytes_copied());
         }
         self.turn_ended_at = now;

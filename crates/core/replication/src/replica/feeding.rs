@@ -208,8 +208,14 @@ impl Replica {
     }
 
     /// The longest queue on the way to any follower. A commit waits for only two, so its time says nothing of the others.
-    pub fn followers_lag(&self, now: Duration) -> Duration {
-        let followers = self.leadership.iter().flat_map(|it| it.followers.values());
+    ///
+    /// The furthest behind of any `stragglers` is left to catch up afterwards, as if it were down.
+    /// Only one is, so that the rest can lose a voter and still commit at once.
+    pub fn followers_lag(&self, stragglers: &[ServerId], now: Duration) -> Duration {
+        let all = || self.leadership.iter().flat_map(|it| &it.followers);
+        let slow = all().filter(|(id, _)| stragglers.contains(id));
+        let left_out = slow.min_by_key(|(_, it)| it.acked).map(|(id, _)| id);
+        let followers = all().filter_map(|(id, it)| (Some(id) != left_out).then_some(it));
         let since = now.saturating_sub(IN_STEP_WITHIN);
         let lags = followers.filter_map(|it| it.feed.to_disk.credit.lag_since(since));
         (lags.filter(|lag| *lag < IN_STEP_WITHIN).max()).unwrap_or_default()

@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub disk: DiskState,
     /// As of the last tick.
     pub congestion: Congestion,
+    /// Likewise: the neighbours that are out of the routes for their CPU or their disk.
+    pub stragglers: Vec<ServerId>,
 }
 
 /// This server's own disk.
@@ -82,6 +84,7 @@ impl Context {
             disk_levels: DiskLevels::default(),
             disk: DiskState::default(),
             congestion: Congestion::default(),
+            stragglers: Vec::new(),
         }
     }
 

@@ -24,7 +24,7 @@ use wire::{Fingerprint, SessionId, ShardId};
 
 pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unprotected};
 pub(crate) use self::registration::{Enrolment, RegistrationStep, Reservation};
-pub(crate) use self::slowness::{DiskLag, LatencyProbe, Suspicion, Symptom};
+pub(crate) use self::slowness::{DiskLag, LatencyProbe, Strain, Suspicion, Symptom};
 pub(crate) use self::split::{PageRequest, SessionPage, SplitProgress};
 pub(crate) use self::verdict::{Forwarded, Mail, Packet, Uncommitted, Verdict};
 use crate::{
@@ -107,6 +107,8 @@ pub(crate) enum Message {
     ),
     /// To the servers of the sender's site, which may share its link: it has just sent this many bytes more than usual.
     Burst(#[serde(serialize_with = "since_v2::variant")] u32),
+    /// It follows a latency probe, and stands until the next.
+    Strain(#[serde(serialize_with = "since_v2::variant")] Strain),
 }
 
 /// A directory, as its difference from an earlier one.

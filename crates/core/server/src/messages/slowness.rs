@@ -26,6 +26,16 @@ pub(crate) struct LatencyProbe {
     pub queue_ms: u16,
 }
 
+/// How the sender's machine is coping, and with what.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Strain {
+    /// For how much of the last second its loop waited for a core.
+    pub waited_percent: u8,
+    pub datagrams_per_s: u32,
+    /// It is out of the routes for its CPU or its disk. So entries that queue for it delay nobody, as they could on a slow link.
+    pub is_straggler: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Symptom {
     RoundTrips,

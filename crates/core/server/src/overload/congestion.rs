@@ -26,6 +26,10 @@ impl Congestion {
         Self(reached_by_most(neighbours).min(MAX_LAG))
     }
 
+    pub fn lag(self) -> Duration {
+        self.0
+    }
+
     /// What to add to a timeout that waits for a peer.
     pub fn allowance(self) -> Duration {
         self.0 * ROUND_TRIPS

@@ -153,6 +153,8 @@ impl RaftGroup {
             self.transfer_to_any(self.replica.status(cx.now).voters);
         } else if let Some(Remedy::TransferLeadership(quicker)) = slow.remedy(cx.me, self.log) {
             self.transfer_to_any(quicker);
+        } else if slow.is_starved() {
+            self.transfer_to_any(slow.successors_among(&self.replica.status(cx.now).voters));
         } else {
             self.transfer_to_preferred(slow, cx);
         }

@@ -215,9 +215,10 @@ impl Server {
         }
     }
 
-    /// Takes a fresh reading of all the CPU time that the calling thread has used. Ten a second are enough.
-    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration) {
-        self.slow.checks.used_cpu(cpu, now);
+    /// Takes a fresh reading of the calling thread's time. Ten a second are enough.
+    pub fn on_cpu_time(&mut self, now: Duration, cpu: crate::CpuTime) {
+        self.load.counters.waited_for_core = cpu.waited;
+        self.slow.checks.on_cpu_time(cpu, now);
     }
 
     /// Takes a fresh reading of all the bytes of history that this server has copied to or from peers, or uploaded.

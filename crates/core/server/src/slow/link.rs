@@ -8,7 +8,7 @@ use directory::{ServerId, SiteId};
 
 use super::{peak::Peak, self_checks::SelfChecks};
 use crate::{
-    messages::{DiskLag, LatencyProbe, Symptom},
+    messages::{DiskLag, LatencyProbe, Strain, Symptom},
     overload::congestion::MIN_LAG,
 };
 
@@ -44,9 +44,11 @@ pub(super) struct Link {
     heard: Option<(LatencyProbe, Duration)>,
     /// Those of our neighbours that it did not hear at that time.
     pub unheard: Vec<ServerId>,
+    /// And its strain, if either of ours was notable.
+    pub strain: Option<Strain>,
     unechoed: Option<(u64, Duration)>,
     /// The least round trip, which is the distance. Lag is what a round trip takes beyond it.
-    distance: Duration,
+    pub distance: Duration,
     timed_at: Duration,
     /// When a round trip was last on time.
     pub prompt_at: Duration,
@@ -90,21 +92,20 @@ impl Usual {
     ) -> Option<Self> {
         let fresh = Vec::from_iter(links.filter(|link| now < link.timed_at + FRESH_FOR));
         let far = || fresh.iter().filter(|link| Some(link.site) != home);
+        // With nothing to go by, no lag is unusual.
+        let usual =
+            |lag: fn(&&Link) -> Duration| median(far().map(lag)).unwrap_or(Duration::MAX / 4);
         (fresh.len() >= 2).then(|| Self {
-            lag: median(far().map(|link| link.lag().max(link.last_lag))),
-            worst_lag: median(far().map(|link| link.worst.get())),
+            lag: usual(|link| link.lag().max(link.last_lag)),
+            worst_lag: usual(|link| link.worst.get()),
         })
     }
 }
 
-/// With nothing to go by, no lag is unusual.
-fn median(values: impl Iterator<Item = Duration>) -> Duration {
+pub(super) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
-    values
-        .get(values.len() / 2)
-        .copied()
-        .unwrap_or(Duration::MAX / 4)
+    values.get(values.len() / 2).copied()
 }
 
 impl Link {
@@ -118,6 +119,7 @@ impl Link {
             sent_at,
             heard,
             unheard: Vec::new(),
+            strain: None,
             unechoed,
             distance,
             timed_at,
@@ -186,6 +188,7 @@ impl Link {
             self.let_drain(now);
         }
         self.unheard.clear();
+        self.strain = None;
         // The two clocks differ by a constant, which a comparison cancels.
         let transit = |&(sent_us, read_at): &(u64, Duration)| {
             read_at.as_micros() as i128 - i128::from(sent_us)
@@ -344,6 +347,10 @@ impl Link {
         self.heard
             .filter(|_| self.is_heard(now))
             .map(|(probe, _)| ms(probe.usual_lag_ms.into()))
+    }
+
+    pub fn strain(&self, now: Duration) -> Option<Strain> {
+        self.strain.filter(|_| self.is_heard(now))
     }
 
     pub fn disk_lag(&self, now: Duration) -> Option<DiskLag> {

@@ -11,6 +11,7 @@
 //!
 //! Lag is no evidence if more [`output`] than usual explains it, nor while the queue from that drains.
 //! A server that is late only because it is busy stays in the routes, and hands what it leads to idle voters ([`swamp`]).
+//! One whose loop keeps waiting for a core, unlike its neighbours', gives up both without being suspected ([`starvation`]).
 //! The same round trips measure [`congestion`], which lengthens timeouts.
 //!
 //! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
@@ -22,6 +23,7 @@ mod output;
 mod peak;
 mod rate;
 mod self_checks;
+mod starvation;
 mod swamp;
 mod takeover;
 
@@ -35,6 +37,8 @@ use link::{Link, OUTAGE, SERIOUS_LAG, Usual};
 use output::Output;
 use replication::{Replica, quorum::RecoveryState};
 use self_checks::SelfChecks;
+pub use starvation::CpuTime;
+use starvation::{Reading, Starvation};
 pub(crate) use takeover::Takeover;
 use types::BULK_LAG;
 
@@ -42,7 +46,7 @@ use crate::{
     Slowness,
     context::Context,
     load::Load,
-    messages::{DiskLag, LatencyProbe, Message, Suspicion, Symptom},
+    messages::{DiskLag, LatencyProbe, Message, Strain, Suspicion, Symptom},
     overload::congestion::{self, Congestion},
     rpc::Rpc,
 };
@@ -74,6 +78,7 @@ pub(crate) struct SlowServers {
     /// By who is suspected and by whom. Both are neighbours or this server, which bounds them.
     suspicions: BTreeMap<(ServerId, ServerId), (Suspicion, Duration)>,
     pub checks: SelfChecks,
+    starvation: Starvation,
     output: Output,
     /// The longest burst that it has told its site of since the last tick.
     told_bytes: f32,
@@ -101,6 +106,7 @@ impl SlowServers {
             links: BTreeMap::new(),
             suspicions: BTreeMap::new(),
             checks: SelfChecks::new(),
+            starvation: Starvation::default(),
             output: Output::new(now),
             told_bytes: 0.0,
             ejection: Ejection::new(),
@@ -120,6 +126,27 @@ impl SlowServers {
         self.ejection
             .cause()
             .or((!self.choked_credit.is_zero()).then_some(Slowness::Network))
+    }
+
+    /// Whether its machine withholds so much of its core that it should lead nothing.
+    pub fn is_starved(&self) -> bool {
+        self.starvation.is_starved
+    }
+
+    /// The neighbours that say so. See [`Strain::is_straggler`].
+    pub fn stragglers(&self, now: Duration) -> Vec<ServerId> {
+        let says_so = |link: &Link| link.strain(now).is_some_and(|it| it.is_straggler);
+        let links = self.links.iter().filter(|(_, link)| says_so(link));
+        links.map(|(&id, _)| id).collect()
+    }
+
+    fn strain(&self) -> Strain {
+        Strain {
+            waited_percent: self.starvation.waited_percent,
+            datagrams_per_s: self.checks.datagrams.per_s as u32,
+            is_straggler: self.may_leave_routes
+                && matches!(self.slowness(), Some(Slowness::Cpu | Slowness::Disk)),
+        }
     }
 
     pub fn congestion(&self, now: Duration) -> Congestion {
@@ -158,6 +185,12 @@ impl SlowServers {
         }
     }
 
+    pub fn on_strain(&mut self, from: ServerId, strain: Strain) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.strain = Some(strain);
+        }
+    }
+
     /// False if either has been removed, or has said that it does not hear the other.
     pub fn are_linked(&self, a: ServerId, b: ServerId, cx: &Context) -> bool {
         let hears = |one, other| {
@@ -193,6 +226,14 @@ impl SlowServers {
                 .links
                 .get(&neighbour)
                 .is_some_and(Link::says_it_has_no_room)
+    }
+
+    /// The other `voters` that are not slow. Those with room come first, and then the nearest, to spare this site's vehicles.
+    pub fn successors_among(&self, voters: &[ServerId]) -> Vec<ServerId> {
+        let is_fit = |id: &ServerId| voters.contains(id) && !self.seems_slow(*id);
+        let mut fit = Vec::from_iter(self.links.keys().copied().filter(is_fit));
+        fit.sort_by_key(|id| (!self.has_room(*id), self.links[id].distance));
+        fit
     }
 
     /// What to do about `leader`, if enough of `log`'s voters suspect it to do without it.
@@ -246,6 +287,7 @@ impl SlowServers {
             self.longest_queue = self.longest_queue.max(self.usual_lag);
         }
         self.check_for_choking(cx);
+        self.check_for_starvation(cx);
         self.judge_neighbours(replicas.clone(), cx, rpc);
         self.judge_self(cx);
 
@@ -281,7 +323,7 @@ impl SlowServers {
         let sent = output::bytes_sent(load) + self.checks.copied_bytes + rpc.unsent_bytes() as u64;
         let [own, others] = self.output.queued(sent, cx.now);
         // A loop that has stalled sends a burst afterwards, which is no excuse for the stall.
-        let stall = OUTAGE * self.checks.is_starved(cx.now).into();
+        let stall = OUTAGE * self.checks.is_stalling(cx.now).into();
         self.checks.queue = self.output.time_for(own + others).saturating_sub(stall);
         self.longest_queue = self.longest_queue.max(self.checks.queue);
         if self.output.time_for(own - self.told_bytes) > SERIOUS_LAG {
@@ -333,7 +375,7 @@ impl SlowServers {
         // Headers are half of what a quiet server sends, and late answers miss the frames that they would have shared.
         let holds = now != self.ticked_at
             && self.most_links_lag()
-            && !(self.checks.is_busy(now) || self.checks.is_starved(now));
+            && !(self.checks.is_busy(now) || self.checks.is_stalling(now));
         rpc.hold_short_frames(holds);
         if holds {
             return;
@@ -378,6 +420,7 @@ impl SlowServers {
     ) {
         let (now, is_slow) = (cx.now, self.slowness().is_some());
         let sees_only_lag = self.compared_at >= self.prompt_at + REPORT_ONLY_LAG_AFTER;
+        let strain = self.strain();
         let unheard = self.links.iter().filter(|(_, link)| link.is_silent(now));
         let unheard = Vec::from_iter(unheard.map(|(&id, _)| id));
         for (&to, link) in &mut self.links {
@@ -386,6 +429,11 @@ impl SlowServers {
                 rpc.send(to, Message::LatencyProbe(probe));
                 if !unheard.is_empty() {
                     rpc.send(to, Message::Unheard(unheard.clone()));
+                }
+                if (strain.is_notable() || link.strain(now).is_some_and(Strain::is_notable))
+                    && cx.directory().group_version() >= GroupVersion::V2
+                {
+                    rpc.send(to, Message::Strain(strain));
                 }
             }
         }
@@ -437,7 +485,7 @@ impl SlowServers {
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
             && !cx.congestion.is_severe()
-            && !(self.checks.is_busy(now) || self.checks.is_starved(now));
+            && !(self.checks.is_busy(now) || self.checks.is_stalling(now));
         if is_choked {
             self.ejection.on_choked();
         }
@@ -445,6 +493,16 @@ impl SlowServers {
             true => MAX_CHOKED_CREDIT.min(self.choked_credit + replication::TICK),
             false => self.choked_credit.saturating_sub(replication::TICK),
         };
+    }
+
+    fn check_for_starvation(&mut self, cx: &Context) {
+        let reading = Reading {
+            cpu: self.checks.cpu,
+            lags: [self.usual_lag, cx.congestion.lag()],
+            unusual_load: (self.checks.has_unusual_load()).then(|| self.strain().datagrams_per_s),
+        };
+        let neighbours = self.links.values().filter_map(|link| link.strain(cx.now));
+        self.starvation.tick(&reading, neighbours, cx.now);
     }
 
     /// Only other sites have a say: a site's own servers cannot see that its way out is slow.
@@ -466,6 +524,7 @@ impl SlowServers {
         // Not a majority, since half of a server's neighbours may only follow the same leaders, and seldom speak.
         let enough = heard.div_ceil(3).max(heard.clamp(2, QUORUM));
         let standing = match suspecting {
+            _ if self.is_starved() => Standing::Slow(Slowness::Cpu),
             0 | 1 => Standing::Clear,
             _ if suspecting < enough => Standing::Doubted,
             _ if 2 * suspicions()
@@ -475,7 +534,7 @@ impl SlowServers {
             {
                 Standing::Slow(Slowness::Disk)
             }
-            _ if self.checks.is_starved(cx.now) => Standing::Slow(Slowness::Cpu),
+            _ if self.checks.is_stalling(cx.now) => Standing::Slow(Slowness::Cpu),
             _ => Standing::Slow(Slowness::Network),
         };
         self.ejection.follow(standing, cx.now);

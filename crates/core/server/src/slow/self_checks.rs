@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{disk::DiskTimer, link::OUTAGE, rate::Rate, swamp::Swamp};
+use super::{disk::DiskTimer, link::OUTAGE, rate::Rate, starvation::CpuTime, swamp::Swamp};
 use crate::{context::Context, load::Load};
 
 /// A loop that uses this much of a core is late because of its load. A starved one uses little.
@@ -18,38 +18,41 @@ const OUTAGES_RECUR_WITHIN: Duration = Duration::from_secs(30);
 /// since bulk gives way.
 const BULK_SHARE: f32 = 0.25;
 /// A turn this late is no mere jitter of the scheduler.
-const STARVED_AFTER: Duration = Duration::from_millis(50);
+const STALLING_AFTER: Duration = Duration::from_millis(50);
 /// Both outlast the time that neighbours take to notice.
 const BUSY_FOR: Duration = Duration::from_secs(2);
-const STARVED_FOR: Duration = Duration::from_secs(1);
+const STALLING_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct SelfChecks {
     pub disk: DiskTimer,
     pub swamp: Swamp,
     /// Copies of history are bulk too, but are in no frame.
     pub copied_bytes: u64,
+    /// As last read.
+    pub(super) cpu: CpuTime,
     /// When the present window began, and the CPU time then.
     cpu_window: Option<(Duration, Duration)>,
     busy_until: Duration,
-    datagrams: Rate,
+    pub(super) datagrams: Rate,
     usual_datagrams: Rate,
     resumed_at: Option<Duration>,
     sent: Rate,
     bulk_sent: Rate,
     turn_due: Option<Duration>,
-    starved_until: Duration,
+    stalling_until: Duration,
     /// The lag that its [output](super::output) explains.
     pub(super) queue: Duration,
 }
 
 impl SelfChecks {
     pub fn new() -> Self {
-        let (cpu_window, busy_until, turn_due, starved_until) = Default::default();
+        let (cpu_window, busy_until, turn_due, stalling_until) = Default::default();
         let [datagrams, sent, bulk_sent] = [(); 3].map(|()| Rate::over(Duration::from_secs(1)));
         Self {
             disk: DiskTimer::new(),
             swamp: Swamp::default(),
             copied_bytes: 0,
+            cpu: CpuTime::default(),
             cpu_window,
             busy_until,
             datagrams,
@@ -58,13 +61,14 @@ impl SelfChecks {
             sent,
             bulk_sent,
             turn_due,
-            starved_until,
+            stalling_until,
             queue: Duration::ZERO,
         }
     }
 
-    /// `cpu` is all that the thread which drives the server has used.
-    pub fn used_cpu(&mut self, cpu: Duration, now: Duration) {
+    pub fn on_cpu_time(&mut self, time: CpuTime, now: Duration) {
+        self.cpu = time;
+        let cpu = time.used;
         let (began, cpu_then) = *self.cpu_window.get_or_insert((now, cpu));
         if now >= began + CPU_WINDOW {
             self.cpu_window = Some((now, cpu));
@@ -80,7 +84,7 @@ impl SelfChecks {
         let datagrams = load.counters.datagrams;
         self.datagrams.update(datagrams, cx.now);
         // Time out of the routes says nothing of what is usual.
-        match self.is_starved(cx.now) || self.datagrams.per_s < 1.0 {
+        match self.is_stalling(cx.now) || self.datagrams.per_s < 1.0 {
             true => self.usual_datagrams.skip(datagrams, cx.now),
             false => self.usual_datagrams.update(datagrams, cx.now),
         }
@@ -92,8 +96,8 @@ impl SelfChecks {
 
     pub fn ended_turn(&mut self, next_due: Duration, now: Duration) {
         let late_by = self.late_by(now);
-        if late_by > STARVED_AFTER {
-            self.starved_until = now + STARVED_FOR;
+        if late_by > STALLING_AFTER {
+            self.stalling_until = now + STALLING_FOR;
         }
         if self.is_resuming(now) {
             self.busy_until = now + BUSY_FOR + late_by.min(BUSY_FOR);
@@ -118,9 +122,12 @@ impl SelfChecks {
     pub(super) fn is_busy(&self, now: Duration) -> bool {
         now < self.busy_until
             || self.is_resuming(now)
-            || self.datagrams.per_s > SWAMPED_AT * self.usual_datagrams.per_s.max(1.0)
-                && self.is_starved(now)
+            || self.has_unusual_load() && self.is_stalling(now)
             || self.is_sending_bulk()
+    }
+
+    pub(super) fn has_unusual_load(&self) -> bool {
+        self.datagrams.per_s > SWAMPED_AT * self.usual_datagrams.per_s.max(1.0)
     }
 
     pub fn is_sending_bulk(&self) -> bool {
@@ -128,7 +135,7 @@ impl SelfChecks {
     }
 
     /// Its loop has lately run late, or is doing so now.
-    pub(super) fn is_starved(&self, now: Duration) -> bool {
-        now < self.starved_until || self.turn_due.is_some_and(|due| now > due + STARVED_AFTER)
+    pub(super) fn is_stalling(&self, now: Duration) -> bool {
+        now < self.stalling_until || self.turn_due.is_some_and(|due| now > due + STALLING_AFTER)
     }
 }

@@ -16,6 +16,11 @@ impl Page {
             ..
         }: &api::Counters,
     ) {
+        self.counter(
+            "core_wait_seconds_total",
+            "For how long the loop had work and no core, as when its host steals time.",
+            server.waited_for_core.as_secs_f64(),
+        );
         for (name, help, count) in [
             (
                 "datagrams_total",
