@@ -1,7 +1,10 @@
 //! One lane's producer. Each transaction holds some reports, and the cursors that follow them.
 
 use std::{
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -29,6 +32,8 @@ pub struct Transactions<'a> {
 /// Hears from librdkafka, on a thread of its own.
 struct Listener {
     lane: i32,
+    /// From then on the brokers know something of this helper that a restart could make them forget.
+    has_producer_id: AtomicBool,
     /// The offset of the first record to be delivered, which is the one that takes over the lane.
     mark: OnceLock<i64>,
 }
@@ -40,7 +45,7 @@ impl ClientContext for Listener {
         if error.rdkafka_error_code() != Some(RDKafkaErrorCode::AllBrokersDown) {
             // A step that fails says only that it timed out.
             failure::note(reason);
-        } else if self.mark.get().is_some() {
+        } else if self.has_producer_id.load(SeqCst) {
             failure::exit(self.lane, &anyhow!("no broker is in reach"));
         }
     }
@@ -61,6 +66,7 @@ impl<'a> Transactions<'a> {
     pub fn new(settings: &ClientConfig, log: &CursorLog<'a>) -> anyhow::Result<Self> {
         let listener = Listener {
             lane: log.partition,
+            has_producer_id: AtomicBool::new(false),
             mark: OnceLock::new(),
         };
         // Whoever writes these cursors has this id, so there is only ever one such writer.
@@ -104,6 +110,8 @@ impl<'a> Transactions<'a> {
     /// after all that it ever committed.
     pub fn take_over(&mut self) -> anyhow::Result<i64> {
         self.producer.init_transactions(TIMEOUT)?;
+        let listener = self.producer.context();
+        listener.has_producer_id.store(true, SeqCst);
         self.commit_with("taken over", "")?;
         let mark = self.producer.context().mark.get();
         let mark = *mark.expect("a record that has been committed has been delivered");
