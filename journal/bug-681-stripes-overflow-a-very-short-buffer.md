@@ -13,4 +13,5 @@ No report is lost. Each figure is others' worst second in one run of 50 s, with 
 
 So the stripes are the cause, but to end them afterwards is too late. They must not begin, and we have no good way to tell this loss from the random loss that needs them.
 
-`workloads/wan-tiny-buffer.toml` shows it. It is no test in CI, since what it shows is a wait.
+`workloads/wan-tiny-buffer.toml` shows the wait. CI runs `testing/reproductions/stalls/stripes_begin_on_a_short_buffer.py`, which is expected to fail, and counts the wrong decision on a load too light to collapse.
+With no random loss and a buffer of 2 ms, stripes began 24 times, among 24 paths between sites, in each of five runs. Three of those had 2 cores. With a buffer of 100 ms none began, in two runs.
