@@ -6,7 +6,8 @@ info:
     Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
     and an admin's may do everything. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
     register them. A workshop's may look them up and replace their trackers, and a gateway's may look them up and
-    save batches. A revoked one is answered with 403. Each may keep 2,048 connections to a server, and one more gets 503.
+    save batches. A revoked one is answered with 403. A reader, gateway or admin may keep 2,048 connections to a server,
+    and any other 16. One more gets 503.
     Server N's own certificate is for the names `N.server.wrenfield` and
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 

@@ -31,13 +31,13 @@ enum Verb {
     Status(Selection),
     /// End a command for the vehicles that have never been offered it. It fails if any other remains
     Cancel {
-        #[command(flatten)]
-        selection: Selection,
         /// Stop offering it to those others too, though they may carry it out all the same
         // It unblocks a mailbox. Off by default, since success then no longer means that no vehicle has the command. Turn
         // it on for commands that a restore has held, or that a vehicle never finishes. See journal/commands.md.
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        selection: Selection,
     },
     /// Let commands be offered that a restore, a revocation or a new key has held. This needs an admin
     Release(Selection),
