@@ -14,11 +14,13 @@ mod client;
 pub mod commands;
 mod counters;
 pub mod credentials;
+mod error;
 mod fallbacks;
 pub mod feed;
 pub mod gateway;
 mod limiter;
 mod names;
+mod outcome;
 mod scope;
 pub mod share;
 mod trust;
@@ -30,10 +32,11 @@ pub use bodies::{
     PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
     Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
-pub use client::{Client, Error, NO_WAIT_HEADER, TIMEOUT_HEADER};
+pub use client::{Client, NO_WAIT_HEADER, TIMEOUT_HEADER};
 pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
+pub use error::Error;
 pub use keys::{GroupTime, WallTime};
 pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};

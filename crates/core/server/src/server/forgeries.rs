@@ -18,8 +18,8 @@ use crate::{
     rpc::Frame,
     shard::state::{
         Command, Run, State,
+        entry::Fields,
         entry::{Draft, Record},
-        session_snapshot::Fields,
     },
     test_group,
 };

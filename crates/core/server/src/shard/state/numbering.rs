@@ -16,6 +16,7 @@ use wire::SessionId;
 use super::{
     Memtable, SessionSnapshot, decompress,
     entry::{Record, Records},
+    session::decode_fields,
     session_snapshot,
     table::{QuarterLine, Table},
 };
@@ -139,7 +140,7 @@ impl Numbering {
                     (session, Step::Save { first_seq, reports })
                 }
                 Record::Import { session, fields } => {
-                    let imported = session_snapshot::decode_fields(fields);
+                    let imported = decode_fields(fields);
                     if !imported.has_room_to_count() {
                         return false;
                     }

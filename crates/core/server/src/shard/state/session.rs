@@ -1,10 +1,15 @@
 //! All that a shard knows about one session, and how a record changes it.
 
+use bytes::{Buf, BufMut};
 use directory::ServerId;
 use keys::GroupTime;
 use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
-use super::{Run, calendar::Calendar, entry::Record, session_snapshot};
+use super::{
+    Run,
+    calendar::Calendar,
+    entry::{Fields, Record},
+};
 use crate::Summary;
 
 /// This is the replay state: only the report at `position.next` can be saved.
@@ -121,7 +126,7 @@ impl Session {
                 (self.public_key, self.revoked) = (Some(public_key), false);
                 self.open(self.generation.get().for_a_new_key(), 0);
             }
-            Record::Import { fields, .. } => *self = session_snapshot::decode_fields(fields),
+            Record::Import { fields, .. } => *self = decode_fields(fields),
             // Names are kept apart, so that a session fits in a cache line.
             Record::Name { .. } => {}
             Record::Command(_) => unreachable!("a command is about no session"),
@@ -186,9 +191,46 @@ impl Session {
     }
 }
 
+#[inline]
+pub(super) fn encode_fields(session: &Session, rest: &mut &mut [u8]) {
+    rest.put_u64_le(session.position.next);
+    rest.put_slice(&{ session.position.hash });
+    rest.put_slice(&{ session.generation.0 });
+    rest.put_u8(0);
+    rest.put_u16_le(session.opened_at);
+    rest.put_u64_le(session.public_key.map_or(0, |key| key.0.get()));
+    rest.put_u8(session.revoked.into());
+    rest.put_u16_le(session.via);
+    rest.put_u32_le(session.heard_s);
+    rest.put_u16_le(session.supports);
+}
+
+#[inline]
+pub(super) fn decode_fields(fields: &Fields) -> Session {
+    let mut rest = &fields[..];
+    let position = Position {
+        next: rest.get_u64_le(),
+        hash: rest.get_u128_le().to_le_bytes(),
+    };
+    let [generation @ .., _] = rest.get_u64_le().to_le_bytes();
+    let opened_at = rest.get_u16_le();
+    let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
+    Session {
+        position,
+        generation: PackedGeneration(generation),
+        opened_at,
+        public_key,
+        revoked: rest.get_u8() != 0,
+        via: rest.get_u16_le(),
+        heard_s: rest.get_u32_le(),
+        supports: rest.get_u16_le(),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shard::state::session_snapshot;
 
     #[test]
     fn the_count_of_replaced_keys_outlasts_handshakes_and_snapshots_and_never_comes_round() {

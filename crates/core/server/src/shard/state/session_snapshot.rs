@@ -1,17 +1,15 @@
 //! The *session snapshot*: a shard's sessions as of a flush, in rows of one width, in order of id.
 
 use bytes::{Buf, BufMut};
-use wire::{Fingerprint, Position, SessionId};
+use wire::{Position, SessionId};
 
 use super::{
-    entry::{Record, Records},
-    session::{PackedGeneration, Session},
+    entry::{Fields, Record, Records},
+    session::{Session, decode_fields, encode_fields},
 };
 
 /// An id, the session, and how many reports it had when it came from the shard's parent.
 pub(super) type Row = [u8; size_of::<SessionId>() + size_of::<Fields>() + size_of::<u64>()];
-/// A [`Session`].
-pub type Fields = [u8; 51];
 
 pub fn rows(session_snapshot: &[u8]) -> &[Row] {
     session_snapshot.as_chunks().0
@@ -34,16 +32,7 @@ pub(super) fn inherited_in(row: &Row) -> u64 {
 pub(super) fn encode(id: SessionId, session: &Session, inherited: u64, row: &mut Row) {
     let mut rest = &mut row[..];
     rest.put_u64_le(id.0);
-    rest.put_u64_le(session.position.next);
-    rest.put_slice(&{ session.position.hash });
-    rest.put_slice(&{ session.generation.0 });
-    rest.put_u8(0);
-    rest.put_u16_le(session.opened_at);
-    rest.put_u64_le(session.public_key.map_or(0, |key| key.0.get()));
-    rest.put_u8(session.revoked.into());
-    rest.put_u16_le(session.via);
-    rest.put_u32_le(session.heard_s);
-    rest.put_u16_le(session.supports);
+    encode_fields(session, &mut rest);
     rest.put_u64_le(inherited);
 }
 
@@ -55,28 +44,6 @@ pub(super) fn set_hash(row: &mut Row, hash: [u8; 16]) {
 #[inline]
 pub fn decode(row: &Row) -> Session {
     decode_fields(fields_in(row))
-}
-
-#[inline]
-pub(super) fn decode_fields(fields: &Fields) -> Session {
-    let mut rest = &fields[..];
-    let position = Position {
-        next: rest.get_u64_le(),
-        hash: rest.get_u128_le().to_le_bytes(),
-    };
-    let [generation @ .., _] = rest.get_u64_le().to_le_bytes();
-    let opened_at = rest.get_u16_le();
-    let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
-    Session {
-        position,
-        generation: PackedGeneration(generation),
-        opened_at,
-        public_key,
-        revoked: rest.get_u8() != 0,
-        via: rest.get_u16_le(),
-        heard_s: rest.get_u32_le(),
-        supports: rest.get_u16_le(),
-    }
 }
 
 /// How far each session that an entry imports had got in the shard's parent.
