@@ -18,6 +18,7 @@ use server::{
 };
 
 use super::{
+    input::Input,
     peers::{CALL_TIMEOUT, Calls},
     pending::{Outcome, PendingLookup},
     remote::{File, Want},
@@ -40,28 +41,6 @@ const TICK: Duration = Duration::from_millis(25);
 /// The caches let go of what nobody has read for this long, or twice that. They would otherwise fill, in time, with parts
 /// that have been compacted or have expired.
 const CACHE_IDLE_AFTER: Duration = Duration::from_secs(120);
-
-pub enum Input {
-    Read {
-        id: u64,
-        read: HistoryRead,
-        came: Instant,
-    },
-    Message {
-        from: ServerId,
-        message: ReadMessage,
-        came: Instant,
-    },
-    Worked {
-        pending: Option<(Outcome, Box<PendingLookup>)>,
-    },
-    FromArchive {
-        key: u64,
-        file: File,
-        fetched: Result<Fetched, Error>,
-    },
-    Stop,
-}
 
 pub struct Dispatcher {
     shared: Arc<Shared>,

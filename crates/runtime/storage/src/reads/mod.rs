@@ -13,6 +13,7 @@
 mod decoded;
 mod dispatcher;
 mod findings;
+mod input;
 mod peers;
 mod pending;
 mod reader;
@@ -26,7 +27,7 @@ use directory::ServerId;
 use host::{sync::mpsc, time::Instant};
 use server::{HistoryRead, ReadMessage};
 
-use self::dispatcher::{Dispatcher, Input};
+use self::{dispatcher::Dispatcher, input::Input};
 pub use self::{findings::Searches, session_filters::SessionFilters};
 use crate::{Threads, shared::Shared};
 

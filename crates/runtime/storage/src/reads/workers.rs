@@ -11,7 +11,7 @@ use host::{
 use server::{CallId, Done, ReadMessage, ReadReply};
 use wire::ShardId;
 
-use super::{dispatcher::Input, pending::PendingLookup};
+use super::{input::Input, pending::PendingLookup};
 use crate::{Threads, copy::read_range, lock, shared::Shared};
 
 /// Enough to keep a disk's queue full when history is not in the page cache.
