@@ -23,6 +23,8 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// An older measurement may date from before everything became slow.
 const FRESH_FOR: Duration = ms(250);
 
+/// So little lag is only jitter.
+const NO_QUEUE: Duration = ms(5);
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
 pub(super) const SERIOUS_LAG: Duration = ms(150);
 /// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
@@ -52,6 +54,8 @@ pub(super) struct Link {
     timed_at: Duration,
     /// When a round trip was last on time.
     pub prompt_at: Duration,
+    /// When the last round trip began that met no queue. All that was sent before it had been carried.
+    pub empty_at: Duration,
     /// Of the last round trip. A link that has not been timed since is not thereby prompt.
     pub last_lag: Duration,
     /// The worst lag since it was last judged, and in the span before that.
@@ -116,6 +120,7 @@ impl Link {
             site,
             began,
             prompt_at,
+            empty_at: Duration::ZERO,
             sent_at,
             heard,
             unheard: Vec::new(),
@@ -201,9 +206,12 @@ impl Link {
         let round_trip = probe.echo.and_then(|(sent_us, held_us)| {
             // An earlier one was sent by another process.
             let sent = Some(Duration::from_micros(sent_us)).filter(|sent| *sent >= self.began)?;
-            now.checked_sub(sent + Duration::from_micros(held_us.into()))
+            let took = now.checked_sub(sent + Duration::from_micros(held_us.into()))?;
+            Some((sent, took))
         });
-        let Some(round_trip) = round_trip else { return };
+        let Some((sent, round_trip)) = round_trip else {
+            return;
+        };
 
         let gap = now - std::mem::replace(&mut self.timed_at, now);
         self.distance = self
@@ -211,6 +219,9 @@ impl Link {
             .saturating_add(gap / DISTANCE_AGES_SLOWER_BY)
             .min(round_trip);
         let lag = round_trip - self.distance;
+        if lag <= NO_QUEUE {
+            self.empty_at = sent;
+        }
         self.follow_queue(lag, ms(probe.queue_ms.into()), now);
         (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
         if self.draining.is_some() {

@@ -280,6 +280,10 @@ impl SlowServers {
         let [sent, bulk] =
             [output::bytes_sent(load), load.bulk_bytes].map(|it| it + self.checks.copied_bytes);
         self.output.tick(sent, bulk, is_usual, now);
+        let site = cx.layout().members.get(&cx.me).map(|me| me.site);
+        for link in self.links.values().filter(|link| Some(link.site) != site) {
+            self.output.on_carried(link.empty_at);
+        }
         self.told_bytes = 0.0;
         self.check_output(cx, rpc, load);
         if cx.congestion.is_severe() {

@@ -25,6 +25,10 @@ pub(super) struct Output {
     queued: [f32; 2],
     /// When that was, and all that it had sent by then.
     ticked: (Duration, u64),
+    /// When either queue last grew.
+    grew_at: Duration,
+    /// Their sum at the last tick.
+    last_total: f32,
 }
 
 pub(super) fn bytes_sent(load: &Load) -> u64 {
@@ -40,12 +44,18 @@ impl Output {
             usual: Rate::over(USUAL_OVER),
             queued: [0.0; 2],
             ticked: (now, 0),
+            grew_at: now,
+            last_total: 0.0,
         }
     }
 
     /// Takes all that it has `sent`, and how much of that was `bulk`.
     pub fn tick(&mut self, sent: u64, bulk: u64, is_usual: bool, now: Duration) {
         (self.queued, self.ticked) = (self.queued(sent, now), (now, sent));
+        let total = self.queued.iter().sum();
+        if total > std::mem::replace(&mut self.last_total, total) {
+            self.grew_at = now;
+        }
         match is_usual {
             true => self.usual.update(sent.saturating_sub(bulk), now),
             false => self.usual.skip(sent.saturating_sub(bulk), now),
@@ -62,6 +72,13 @@ impl Output {
         [own.max(0.0), others * kept]
     }
 
+    /// A round trip to another site that began at `sent_at` met no queue. So the bursts before it explain no later lag.
+    pub fn on_carried(&mut self, sent_at: Duration) {
+        if sent_at >= self.grew_at {
+            (self.queued, self.last_total) = ([0.0; 2], 0.0);
+        }
+    }
+
     pub fn on_anothers_burst(&mut self, bytes: u32) {
         self.queued[1] = self.queued[1].max(bytes as f32);
     }
@@ -70,5 +87,22 @@ impl Output {
     pub fn time_for(&self, bytes: f32) -> Duration {
         let seconds = bytes / self.usual.per_s.max(1.0);
         Duration::from_secs_f32(seconds.clamp(0.0, USUAL_OVER.as_secs_f32()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_an_excuse_only_until_the_link_is_seen_to_have_carried_it() {
+        let mut output = Output::new(Duration::ZERO);
+        output.tick(40_000, 40_000, true, TICK);
+        output.on_carried(TICK / 2);
+        assert_eq!(output.queued, [40_000.0, 0.0]);
+
+        output.tick(40_000, 40_000, true, 2 * TICK);
+        output.on_carried(TICK);
+        assert_eq!(output.queued, [0.0; 2]);
     }
 }
