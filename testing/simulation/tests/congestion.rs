@@ -99,10 +99,21 @@ fn late_frames_make_few_more_frames_and_move_little() {
     }
 }
 
-/// Every uplink is too narrow for 3 s, and is then a quarter wider than any server had needed.
 #[test]
 fn servers_come_back_to_narrow_links_that_are_wide_enough() {
-    let mut world = after_a_flap(1);
+    come_back_after_a_squeeze(1);
+}
+
+/// On most seeds the control group's leader, whose link is then nearly full, is ejected.
+#[test]
+#[should_panic(expected = "servers are still out")]
+fn known_issue_107_servers_come_back_after_every_squeeze() {
+    (2..=12).for_each(come_back_after_a_squeeze);
+}
+
+/// Every uplink is too narrow for 3 s, and is then a quarter wider than any server had needed.
+fn come_back_after_a_squeeze(seed: u64) {
+    let mut world = after_a_flap(seed);
     world.take_traffic();
     world.run_for(seconds(5));
     let traffic = world.take_traffic();
