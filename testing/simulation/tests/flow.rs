@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use directory::{ServerId, SiteId};
+use server::Start;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const SITES: u16 = 5;
@@ -136,6 +137,41 @@ fn no_backlog_keeps_another_out_of_a_slow_path() {
             }
         }
         assert!(longest <= seconds(3), "seed {seed}: none for {longest:?}");
+    }
+}
+
+/// Bug 590. Each peer's flow of pages has credit of its own, and all of them share the leader's link.
+#[test]
+fn fresh_reports_hardly_wait_for_large_reads_from_every_server_at_once() {
+    // The flows are new, or each has had the link to itself.
+    for (servers_a_site, bytes_per_s, lone_reads) in [(2, 125_000, 0), (4, 250_000, 40)] {
+        let shape = Shape {
+            periods_ms: &[1000],
+            flush_bytes: 32 << 20,
+            ..Shape::calm(SITES.into(), servers_a_site, 20)
+        };
+        let mut world = reporting_as(13, shape);
+        world.push_reports(0, 500);
+        world.run_until_acked(seconds(20));
+        narrow_every_site(&mut world, bytes_per_s);
+        let (began, session) = (world.now(), world.session_of(0));
+        for _ in 0..lone_reads {
+            world.query(session, Start::From(0));
+            world.run_for(Duration::from_millis(700));
+        }
+        world.run_for(seconds(3));
+        assert_eq!(world.take_queries().answered, lone_reads);
+
+        for _ in 0..3 {
+            (0..SITES * servers_a_site * 2).for_each(|_| world.query(session, Start::From(0)));
+            world.run_for(seconds(8));
+        }
+
+        world.run_until_acked(seconds(10));
+        let (waits, queries) = (world.p99_by_second(began), world.take_queries());
+        println!("{queries:?}: {waits:.0?}");
+        assert!(worst(&waits) <= 2 * FRESH_WAIT, "{waits:?}");
+        assert!(2 * queries.answered > queries.refused + queries.timed_out);
     }
 }
 

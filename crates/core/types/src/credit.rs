@@ -115,6 +115,17 @@ impl Credit {
         }
     }
 
+    /// For a flow that must begin with less than usual.
+    #[must_use]
+    pub fn beginning_with(self, limit: usize) -> Self {
+        Self { limit, ..self }
+    }
+
+    /// For a flow that must now share what it had to itself.
+    pub fn divide_by(&mut self, flows: usize) {
+        self.limit = self.limit.div_ceil(flows);
+    }
+
     /// How many bytes may be on their way, when it is not resting.
     pub fn limit(&self) -> usize {
         self.limit
@@ -233,7 +244,7 @@ impl Credit {
     fn end_round(&mut self, round: &Round, now: Duration) {
         let is_first = self.base == Duration::MAX;
         self.base = self.base.min(round.round_trip);
-        if is_first {
+        if is_first && self.waits_for_syncs {
             self.limit = self.first_limit();
         }
         let lag = (round.round_trip - self.base).max(round.reported_lag);

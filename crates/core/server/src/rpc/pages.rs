@@ -34,12 +34,17 @@ const ROUNDS_A_PAGE: usize = 8;
 const STEP_BYTES: usize = 16 << 10;
 /// For a path that is not known yet, and for every path while pages must go whole.
 const FIRST_PAGE_BYTES: usize = 256 << 10;
-/// An answer up to this long goes at once, since someone is waiting for it and it holds nothing up. No part is shorter.
+/// An answer up to this long goes at once, since someone is waiting for it and it holds nothing up.
+/// It is also a new flow's credit. With more, the flow would take its own first burst for distance.
 const SMALL_BYTES: usize = 4 << 10;
+/// A part is as long as that too, unless its flow has less credit. It is never shorter than this.
+const LEAST_PART_BYTES: usize = 1 << 10;
 /// What a report or a vehicle takes in a message, besides a payload.
 const BYTES_AN_ITEM: usize = 24;
 /// While a page has waited this long, reads that would make another of its kind are refused.
 const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
+/// By now, a flow's credit says nothing of how many others share the link.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// A page may wait this long at its holder and again at its leader, and still reach its reader in time.
 const MAX_WAIT: Duration = HistoryRead::MAX_TIME_LEFT.checked_div(3).unwrap();
 /// For all peers. More pages are refused.
@@ -71,6 +76,10 @@ struct Flow {
     waiting: VecDeque<Waiting>,
     begun: Option<Begun>,
     unreceipted: VecDeque<Sent>,
+    /// When it was last active.
+    active_at: Option<Duration>,
+    /// It has met no queue since it was last idle, so its credit is less than the link could take.
+    has_room: bool,
 }
 
 struct Waiting {
@@ -125,7 +134,11 @@ impl Pages {
         self.waiting_bytes += bytes;
         self.active.insert(to);
         let flow = self.flows.entry(to).or_insert_with(|| Flow {
-            credit: Credit::new(BULK_LAG, STEP_BYTES).doubling(),
+            credit: Credit::new(BULK_LAG, STEP_BYTES)
+                .doubling()
+                .beginning_with(SMALL_BYTES),
+            active_at: None,
+            has_room: false,
             waiting: VecDeque::new(),
             begun: None,
             unreceipted: VecDeque::new(),
@@ -184,8 +197,10 @@ impl Pages {
         self.may_split = cx.directory().group_version() >= GroupVersion::V2;
         self.arriving
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
+        let active = self.active.len();
         for to in std::mem::take(&mut self.active) {
             let mut flow = self.flows.remove(&to).expect("it is active");
+            flow.be_one_of(active, now);
             let is_backed_up =
                 (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
             let sent = self.send_for(&mut flow, cx, &mut |message| send(to, message));
@@ -215,7 +230,7 @@ impl Pages {
         }
         let (mut bytes, mut finished) = (0, Vec::new());
         while let left @ 1.. = flow.credit.left(now) {
-            let room = left.max(SMALL_BYTES);
+            let room = left.max(flow.credit.limit().clamp(LEAST_PART_BYTES, SMALL_BYTES));
             let spent = if let Some(begun) = &mut flow.begun {
                 let part = begun.next_part(room);
                 let spent = part.bytes.len();
@@ -309,6 +324,7 @@ impl Pages {
                 .for_each(|it| _ = self.calls.remove(it));
         }
         flow.credit.on_answer(sent_at, Duration::ZERO, now);
+        flow.has_room &= flow.credit.lag_since(sent_at) <= Some(BULK_LAG / 2);
     }
 
     /// Returns the page that `part` completes. One that has lost a part is dropped, and its reader asks again.
@@ -326,6 +342,16 @@ impl Pages {
         *at = now;
         let (_, bytes, _) = part.is_last.then(|| self.arriving.remove(&from))??;
         encoding::take_versioned(FORMATS, &mut bytes.into()).filter(|it| page_in(it).is_some())
+    }
+}
+
+impl Flow {
+    /// Each flow may have filled the link when it was alone, and all may wake at once. So one that wakes takes only a share.
+    fn be_one_of(&mut self, active: usize, now: Duration) {
+        let was_idle = (self.active_at.replace(now)).is_none_or(|at| now >= at + IDLE_AFTER);
+        if was_idle && !std::mem::replace(&mut self.has_room, true) {
+            self.credit.divide_by(active);
+        }
     }
 }
 
