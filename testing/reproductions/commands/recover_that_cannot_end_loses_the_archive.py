@@ -45,7 +45,7 @@ else:
     group.await_archived()
     lost = range(1, 6)
     if "forgotten" in sys.argv:
-        group.must("recover")
+        group.must("recover", "--forget-archive")
         group.power_off(*lost)
         way_on = re.search(r"first run `wrenfield (.*?)`", run("unsafe-recover", *lost).stderr)[1]
         way_on = way_on.removesuffix(" URL").split()

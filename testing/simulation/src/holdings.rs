@@ -540,16 +540,21 @@ impl World {
                 let coded = stripes
                     .iter()
                     .filter(|it| it.run_of(session).is_some_and(|run| run.contains(&seq)));
-                let coded = Vec::from_iter(coded.map(|stripe| &stripe.holders));
+                let (given_up, coded): (Vec<_>, Vec<_>) = coded
+                    .map(|it| (self.parts_given_up(it), &it.holders))
+                    .unzip();
                 let is_fatal = |lost: &&BTreeSet<ServerId>| {
-                    let left = |holders: &[(ServerId, Piece)]| -> Pieces {
+                    let left = |holders: &[(ServerId, Piece)], given_up: &[Piece]| -> Pieces {
                         holders
                             .iter()
                             .filter(|(id, _)| !lost.contains(id))
                             .map(|(_, piece)| *piece)
+                            .chain(given_up.iter().copied())
                             .collect()
                     };
-                    whole.is_subset(lost) && !coded.iter().any(|holders| left(holders).suffice())
+                    whole.is_subset(lost)
+                        && !(coded.iter().zip(&given_up))
+                            .any(|(holders, given_up)| left(holders, given_up).suffice())
                 };
                 let holders = coded.iter().copied().flatten().map(|(id, _)| *id);
                 let losses = self.losses(holders.chain(whole.clone()).collect(), spare);
@@ -564,6 +569,16 @@ impl World {
                 }
             }
         }
+    }
+
+    /// An unsafe recovery makes the parity again as if the parts that it gave up were empty, so a rebuild needs no file of those.
+    fn parts_given_up(&self, stripe: &Stripe) -> Vec<Piece> {
+        if self.directory().layout.unsafe_recoveries.count == 0 {
+            return Vec::new();
+        }
+        let parts = Piece::PARTS.into_iter().zip(&stripe.parts);
+        let left_out = parts.filter(|(_, part)| part.description == Default::default());
+        left_out.map(|(piece, _)| piece).collect()
     }
 
     /// Of each disk that has any of the `wanted` shards, and has not gone.

@@ -15,6 +15,9 @@ struct Options {
     seeds: u64,
     #[arg(long, default_value_t = 0)]
     first: u64,
+    /// Run storms of restores and recoveries instead. Each takes far longer.
+    #[arg(long)]
+    restores: bool,
     #[command(flatten)]
     trace: wrenfield_simulation::Trace,
 }
@@ -23,6 +26,7 @@ fn main() -> ExitCode {
     let Options {
         seeds,
         first,
+        restores,
         trace,
     } = Options::parse();
     if trace.on {
@@ -34,7 +38,11 @@ fn main() -> ExitCode {
         // Each failure is printed below, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let (tally, failures) = wrenfield_simulation::storms(first..first + seeds, trace);
+    let storms = match restores {
+        true => wrenfield_simulation::storms_of_restores,
+        false => wrenfield_simulation::storms,
+    };
+    let (tally, failures) = storms(first..first + seeds, trace);
     for (seed, why) in &failures {
         println!("seed {seed}: {why}");
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Directory, Layout, ReplicaReports, ServerId, Signed, Statements};
+use directory::{Directory, ServerId, Signed, Statements};
 use server::Request;
 
 use crate::{World, world::root_key};
@@ -16,42 +16,6 @@ impl World {
         self.disks_lost += usize::from(self.gone.insert(stolen));
         self.replace_disk(stolen, Default::default());
         self.start_from(stolen, directory);
-    }
-
-    /// As `wrenfield recover` does, in a group that has only its initial voters, and all of them running.
-    pub fn recover(&mut self) {
-        let replicas = self.replica_reports();
-        self.recover_from([&replicas; 2]);
-    }
-
-    /// What every running server would answer at this moment.
-    pub fn replica_reports(&self) -> ReplicaReports {
-        let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
-        self.servers().into_iter().filter_map(replicas).collect()
-    }
-
-    /// The rest of `recover`, which got these two rounds of answers some time ago.
-    pub fn recover_from(&mut self, rounds: [&ReplicaReports; 2]) {
-        let mut layout = Layout {
-            removed: self.gone.clone(),
-            ..self.founding.layout.clone()
-        };
-        layout.follow_claims(&self.directory().signed.prefixes);
-        let secret = self.curing_series();
-        let recovery = layout.place_as_found(rounds, &self.directory().signed, secret.series());
-        let recovery = self.sign(recovery);
-        let request = Request::Recover {
-            secret,
-            recovery,
-            layout: Box::new(layout),
-            blocked_names: self.directory().blocked_names.clone(),
-            archive: None,
-            mandate: None,
-        };
-        self.servers()
-            .into_iter()
-            .for_each(|id| self.command_once_at(id, request.clone()));
-        self.command(request);
     }
 
     /// Replaces the root with its successor, in a group that has only a mandate for the new one to sign again.

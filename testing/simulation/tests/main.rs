@@ -41,6 +41,7 @@ mod salvage;
 mod slow_servers;
 mod small_queries;
 mod splits;
+mod stale_surveys;
 mod stalls;
 mod status;
 mod stolen_time;

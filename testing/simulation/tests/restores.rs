@@ -6,7 +6,9 @@ use directory::{Archive, LogId, Region, ServerId};
 use keys::GroupTime;
 use server::{Cursor, Query, Refusal, Rollback};
 use wire::ShardId;
-use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World, storm_of_restores};
+use wrenfield_simulation::{
+    Fault, OnDisk, Shape, SplitStep, StoreFault, Upheaval, World, storm_of_restores,
+};
 
 const VEHICLES: usize = 12;
 const REVOKED: usize = 5;
@@ -575,7 +577,15 @@ fn a_split_since_the_copies_is_kept_by_their_restore_and_by_a_later_one_from_the
 
 #[test]
 fn every_promise_holds_in_each_history_whatever_the_lost_ones_did() {
-    assert!((3..5).map(storm_of_restores).sum::<u64>() > 0);
+    let storm = |seed| storm_of_restores(seed, [None; 2], Default::default());
+    assert!((3..5).map(storm).sum::<u64>() > 0);
+}
+
+/// `wrenfield-simulation --restores` runs other seeds, with every pair of upheavals.
+#[test]
+fn every_promise_holds_when_two_copies_lie_either_side_of_a_recovery() {
+    let upheavals = [Upheaval::LostReports, Upheaval::StaleFolder].map(Some);
+    storm_of_restores(2, upheavals, Default::default());
 }
 
 /// The only backup is from before a purge, so the new group makes the objects again, and does not know of the erasure.

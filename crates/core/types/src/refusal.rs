@@ -189,6 +189,17 @@ pub enum Refusal {
          `wrenfield retain` where it is kept"
     )]
     NotMandated,
+    /// A recovery would take back a server that the operator has not named. Only the server that was called says so.
+    #[error(
+        "server {0} has been removed since this command looked at the group; run it again, and name that server as \
+         stolen, or with --reinstate if a thief removed it"
+    )]
+    RemovedMeanwhile(#[serde(serialize_with = "since_v2::variant")] directory::ServerId),
+    /// The root's order was planned before an unsafe recovery, and would contradict it. Likewise.
+    #[error(
+        "there has been an unsafe recovery since this command looked at the group; run it again"
+    )]
+    RecoveredMeanwhile,
 }
 
 /// Why the store is not known to have a change.

@@ -60,6 +60,9 @@ pub enum Request {
         archive: Option<Box<directory::Archive>>,
         /// One that allows those stores, if the present one does not.
         mandate: Option<Box<Signed<directory::Mandate>>>,
+        /// The removed servers that it takes back. A server refuses it if it would undo any other removal, or was planned
+        /// before an unsafe recovery. `None`, which is for group version 1, checks neither.
+        reinstated: Option<BTreeSet<ServerId>>,
     },
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
     Credentials(CredentialList),

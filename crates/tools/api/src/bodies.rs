@@ -353,6 +353,23 @@ pub struct Recover {
     /// One that allows those stores, if the present one does not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mandate: Option<directory::Signed<directory::Mandate>>,
+    /// The only removals that it may undo. It is left out on group version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reinstated: Option<BTreeSet<ServerId>>,
+}
+
+impl From<Recover> for types::Request {
+    fn from(body: Recover) -> Self {
+        Self::Recover {
+            secret: body.secret.into(),
+            recovery: body.recovery,
+            layout: body.layout.into(),
+            blocked_names: body.blocked_names,
+            archive: body.archive.map(Box::new),
+            mandate: body.mandate.map(Box::new),
+            reinstated: body.reinstated,
+        }
+    }
 }
 
 /// What one server holds, whatever its directory says that it should.

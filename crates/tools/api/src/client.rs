@@ -595,12 +595,6 @@ impl Client {
         self.call(self.request(Method::PUT, &format!("blocked-names/{name}")))
     }
 
-    /// Likewise, for the name that `session` has.
-    pub fn block_name_of(&self, session: SessionId) -> Result<Progress, Error> {
-        let request = self.request(Method::PUT, &format!("blocked-names/{session}"));
-        self.call(request.query(&crate::BlockQuery { session: true }))
-    }
-
     /// Starts the log of a root shard for a new site. It serves only once its prefix has been confirmed.
     pub fn add_root(&self, site: SiteId) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, &format!("sites/{site}/shard")))

@@ -8,10 +8,9 @@ use std::{
 };
 
 use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
-use directory::{
-    Directory, Layout, LayoutError, PrefixClaim, Roots, Signed, SiteId, Statement, Statements,
-};
+use directory::{Directory, Layout, LayoutError, PrefixClaim, Roots, Signed, SiteId, Statement};
 use keys::{GroupTime, PassKey, Schedule, Seeds, SeriesSecret, StoreTerms};
+use orders::Verified;
 use rand::Rng;
 use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
 use zeroize::Zeroizing;
@@ -224,29 +223,29 @@ impl Authority {
         )
     }
 
-    /// What this root has signed of `seen`. A server may be lying, so unless all of it is, that is nothing.
-    pub fn verified(&self, seen: &Statements) -> Statements {
-        let is_ours = seen.root_number() == self.root.number && self.is_from_some_root(seen);
-        if is_ours {
-            seen.clone()
-        } else {
-            Statements::default()
-        }
-    }
-
-    pub fn is_from_some_root(&self, seen: &Statements) -> bool {
-        seen.are_from(
-            self.directory().group,
-            &self.roots(),
-            &Statements::default(),
-        )
-    }
-
-    /// The secret of a series after `in_use`, and after every one signed here. It is noted before anyone sees
+    /// The secret of a series after the one that has been `seen`, and after every one signed here. It is noted before anyone sees
     /// it, since a command that is interrupted may yet have reached servers that are then lost.
     ///
     /// Its date also puts it after any that a restored copy of these files has forgotten.
-    pub fn fresh_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
+    pub fn fresh_series(&self, seen: &Verified) -> Result<SeriesSecret, Error> {
+        // Real vehicles would move to it. Both must say that this is what release 0.1.0 has left of a restore in place,
+        // since a spare machine could give the running group its series.
+        if self.handshake_key.is_for_servers_only()
+            && seen.series.is_some_and(|it| it.is_for_servers_only())
+        {
+            return Err(Error::HalfRestored);
+        }
+        self.unsurveyed_series(seen.key_id())
+    }
+
+    /// Likewise, but it is a *cure*: a restore will not believe a backup that is tagged in any earlier series.
+    pub fn curing_series(&self, seen: &Verified) -> Result<SeriesSecret, Error> {
+        self.as_a_cure(self.fresh_series(seen)?)
+    }
+
+    /// No command may call this. Tests do, to play a thief or a command that was interrupted.
+    #[doc(hidden)]
+    pub fn unsurveyed_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
         let (_lock, file) = (self.lock()?, self.paths().last_series());
         let used = [files::read_json(&file)?, in_use];
         let series = self
@@ -260,9 +259,8 @@ impl Authority {
         Ok(self.root.set_terms(series, terms))
     }
 
-    /// Likewise, but it is a *cure*: a restore will not believe a backup that is tagged in any earlier series.
-    pub fn curing_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
-        let series = self.fresh_series(in_use)?;
+    #[doc(hidden)]
+    pub fn as_a_cure(&self, series: SeriesSecret) -> Result<SeriesSecret, Error> {
         let terms = StoreTerms {
             group: self.directory().group,
             cure: series.handshake_key().id().rank(),

@@ -141,11 +141,6 @@ impl Plan {
     }
 }
 
-/// A code by which an operator agrees to one text, and to no other that a thief can find.
-pub fn fingerprint(text: &str) -> String {
-    blake3::hash(text.as_bytes()).to_hex()[..32].into()
-}
-
 pub(crate) fn unknown_server() -> ServerPlan {
     ServerPlan {
         unknown: true,

@@ -13,6 +13,10 @@ use crate::Name;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(
+        "this group is a rehearsal in place, or half restored; stop it, and run `wrenfield restore` on the copies of its disks"
+    )]
+    HalfRestored,
     #[error(transparent)]
     Founding(#[from] config::FoundingError),
     #[error(

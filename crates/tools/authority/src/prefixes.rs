@@ -54,10 +54,6 @@ impl Authority {
         }
     }
 
-    pub fn save_lost_prefixes(&self, lost: &BTreeMap<Prefix, LostPrefix>) -> Result<(), Error> {
-        files::write_secret_json(&lost_file(self.paths()), lost)
-    }
-
     /// The sites and servers on record, and each root where it began.
     pub fn layout(&self) -> Layout {
         let plan = self.plan();

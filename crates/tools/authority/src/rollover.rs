@@ -10,6 +10,7 @@ use std::{
 
 use api::{Credentials, Ended, Identity, credentials::ROOT_FILE};
 use directory::{Credential, CredentialList, Mandate, PrefixClaim, PrefixClaims, Statements};
+use orders::Folder;
 use wire::{KeyId, SignedHandshakeKey};
 
 use crate::{Authority, Error, Paths, files, read_credential_list, root::Root};

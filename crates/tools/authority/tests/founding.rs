@@ -6,6 +6,7 @@ use std::{
 
 use config::server::Listen;
 use directory::{Bucket, Credential, LayoutError, Piece, ServerId, Site, SiteId, Trust};
+use orders::Folder;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
 use wire::{Credentials, PublicKey, Secret};
@@ -258,7 +259,7 @@ fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
     let sign = |series| {
         Authority::open(dir.path())
             .unwrap()
-            .fresh_series(wire::KeyId { series, date: 0 })
+            .unsurveyed_series(wire::KeyId { series, date: 0 })
     };
 
     let keys = [0, 0, 7, 1].map(|in_use| *sign(in_use).unwrap().handshake_key());
@@ -365,9 +366,9 @@ fn a_prefix_that_awaits_its_site_stays_reserved_in_a_group_that_is_restored_from
     signed
         .prefixes
         .insert(first.sign(directory::PrefixClaim::reservation(prefix)));
-    first
-        .save_lost_prefixes(&[(prefix, Default::default())].into())
-        .unwrap();
+    // As a restore in place by release 0.1.0 left it.
+    let lost = first.paths().authority().join("lost-prefixes.json");
+    std::fs::write(lost, r#"{"6": {"site": null, "keys": []}}"#).unwrap();
 
     let (old, new) = (
         OldAuthority::open(dir.path()).unwrap(),
@@ -414,9 +415,11 @@ fn no_directory_renames_a_server_that_was_described_here() {
 fn a_fresh_rekey_ends_a_stolen_servers_key_to_backups() {
     let (dir, authority) = found();
     let (group, in_use) = (authority.directory().group, authority.handshake_key().id());
-    let stolen = authority.fresh_series(in_use).unwrap();
-    let cure = authority.curing_series(in_use).unwrap();
-    let later = authority.fresh_series(in_use).unwrap();
+    let stolen = authority.unsurveyed_series(in_use).unwrap();
+    let cure = authority
+        .as_a_cure(authority.unsurveyed_series(in_use).unwrap())
+        .unwrap();
+    let later = authority.unsurveyed_series(in_use).unwrap();
 
     let restoring = OldAuthority::open(dir.path()).unwrap();
     let trust = |series: &keys::SeriesSecret, group| {

@@ -52,11 +52,7 @@ pub fn servers_cut_off_by(
     group: &Group,
     seen: &PublicDirectory,
 ) -> BTreeSet<ServerId> {
-    let servers = seen
-        .layout
-        .servers()
-        .map(|(id, member)| (id, member.clone()))
-        .collect();
+    let servers = seen.layout.in_service();
     let refused_under = |list: &CredentialList| {
         let probe = |server: &Client| server.with_timeout(PROBE_TIMEOUT).health();
         let answers = group

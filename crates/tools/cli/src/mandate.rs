@@ -8,7 +8,8 @@ use std::{thread, time::Duration};
 use anyhow::{Context, bail};
 use api::{PublicDirectory, Refusal};
 use authority::{Authority, Paths};
-use directory::{Mandate, Signed, Statements};
+use directory::{Mandate, Signed};
+use orders::Verified;
 
 use crate::{group::Group, survey::Survey, text};
 
@@ -62,10 +63,10 @@ pub fn narrow(
     }
 }
 
-/// The successor of the mandate in `signed`, which must have been verified. `None` if it needs none.
+/// The successor of the mandate in `signed`. `None` if it needs none.
 pub fn amended(
     authority: &Authority,
-    signed: &Statements,
+    signed: &Verified,
     edit: impl FnOnce(&mut Mandate),
 ) -> Option<Signed<Mandate>> {
     let present = signed.mandate.as_ref().map(|it| it.value.clone());

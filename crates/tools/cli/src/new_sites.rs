@@ -178,7 +178,7 @@ fn publish(
             servers = BTreeMap::from_iter(named.chain(servers.clone()));
             // It may have been removed from another machine. Or a restore has undone its `add`, and it hears nothing.
             let is_removed =
-                |id| crate::majority::most(&answers, |it| it.layout.removed.contains(&id));
+                |id| orders::belief::most(&answers, |it| it.layout.removed.contains(&id));
             let is_listed = |id| answers.iter().any(|it| it.layout.members.contains_key(&id));
             if !answers.is_empty() {
                 servers.retain(|id, _| is_listed(*id) && !is_removed(*id));

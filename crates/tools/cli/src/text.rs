@@ -1,11 +1,8 @@
 //! Numbers, lists and tables, as people like to read them.
 
-use std::{fmt::Display, time::Duration};
+use std::time::Duration;
 
-use directory::{LogId, ServerId};
-
-/// A longer list is cut short, with a count of the rest.
-const LONGEST_LIST: usize = 8;
+pub use orders::text::{list, logs, servers};
 
 /// `1,234,567`
 pub fn number(number: u64) -> String {
@@ -58,55 +55,10 @@ pub fn span(span: Duration) -> String {
     format!("{} {unit}", ms / size)
 }
 
-/// `a, b and c`
-pub fn list(items: impl IntoIterator<Item: Display>) -> String {
-    let mut items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
-    if items.len() > LONGEST_LIST {
-        let rest = items.split_off(LONGEST_LIST - 1).len();
-        items.push(format!("{rest} more"));
-    }
-    match items.split_last() {
-        Some((last, before @ [_, ..])) => format!("{} and {last}", before.join(", ")),
-        _ => items.concat(),
-    }
-}
-
-/// `server 1`, `servers 1 and 2`
-pub fn servers(ids: &[ServerId]) -> String {
-    format!(
-        "server{} {}",
-        if ids.len() == 1 { "" } else { "s" },
-        list(ids)
-    )
-}
-
 /// Its name or, if it has none, its session id. Every command takes either.
 pub fn vehicle(session: wire::SessionId, name: &Option<api::Name>) -> String {
     name.as_ref()
         .map_or(session.to_string(), ToString::to_string)
-}
-
-/// `the control group and shards 1, 2 and 5`
-pub fn logs(logs: &[LogId]) -> String {
-    let shard = |log: &LogId| {
-        if let LogId::Shard(shard) = log {
-            Some(*shard)
-        } else {
-            None
-        }
-    };
-    let shards: Vec<_> = logs.iter().filter_map(shard).collect();
-    let shards = match shards[..] {
-        [] => None,
-        [only] => Some(LogId::Shard(only).to_string()),
-        _ => Some(format!("shards {}", list(shards))),
-    };
-    list(
-        logs.contains(&LogId::Control)
-            .then(|| LogId::Control.to_string())
-            .into_iter()
-            .chain(shards),
-    )
 }
 
 /// Each column is as wide as its widest cell. One whose heading starts with `>` is set to the right.
@@ -141,6 +93,7 @@ pub fn table<const N: usize>(headings: [&str; N], rows: &[[String; N]]) -> Strin
 
 #[cfg(test)]
 mod tests {
+    use directory::LogId;
     use wire::ShardId;
 
     use super::*;

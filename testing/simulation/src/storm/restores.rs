@@ -5,16 +5,18 @@
 //! copied twice, cold or in the midst of all that. A restore is given either copy or both, and any of the last disks. The
 //! store may have lost what it took after the first copy, and the servers may have been booted on the second.
 //! Snapshots must then be noticed before anybody declares them, and no mere blackout may be taken for them.
+//!
+//! An [`Upheaval`] may come between a group's two copies, so that they are of different servers.
 
 use std::time::Duration;
 
-use directory::Archive;
+use directory::{Archive, ServerId};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::ShardId;
 
-use super::{ACKED_WITHIN, Kind, PURGED_WITHIN, Spell, WHOLE_WITHIN, erase_at_random};
-use crate::{ColdCopy, Fault, OnDisk, Shape, World};
+use super::{ACKED_WITHIN, Kind, PURGED_WITHIN, Spell, Upheaval, WHOLE_WITHIN, erase_at_random};
+use crate::{ColdCopy, Fault, OnDisk, Shape, Trace, World};
 
 const SPELL: Duration = Duration::from_secs(20);
 /// For every erasure to reach a backup.
@@ -35,18 +37,19 @@ const KINDS: &[Kind] = &[
 ///
 /// # Panics
 /// If a promise is broken, or the group does not heal.
-pub fn storm_of_restores(seed: u64) -> u64 {
+pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Trace) -> u64 {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let shape = Shape {
         flush_bytes: 8 << 10,
         periods_ms: &[300, 1000],
+        trace,
         ..Shape::calm(3, 2, 8)
     };
     let mut world = World::new(seed, shape);
     world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed % 3) as usize]));
     world.run_until_whole(WHOLE_WITHIN);
-    for _ in 0..2 {
-        lose_and_restore(&mut world, &mut rng);
+    for upheaval in upheavals {
+        lose_and_restore(&mut world, &mut rng, upheaval);
     }
     spell_without_a_copy(&mut world, &mut rng);
 
@@ -57,13 +60,23 @@ pub fn storm_of_restores(seed: u64) -> u64 {
     let new = world.restore_from(world.backups());
     let old = format!("group-{:016x}", world.directory().group);
     world.start_new_group(new);
-    world.delete_folder(&old);
-    world.run_until_whole(WHOLE_WITHIN);
+    start_without(&mut world, &old);
     assert_eq!((acked(&world), readable(&mut world)), before);
     if seed % 2 == 1 {
         recover_unsafely(&mut world, &mut rng);
     }
     world.erased.purges
+}
+
+/// A request that was on its way as the old servers stopped may yet put something in their folder. Purges then wait, and
+/// `status` says to delete it.
+fn start_without(world: &mut World, old_folder: &str) {
+    world.delete_folder(old_folder);
+    world.run_until_whole(WHOLE_WITHIN);
+    for late in world.store_at("lake").list(old_folder).unwrap() {
+        world.trace(format_args!("{old_folder}/{} came late", late.name));
+    }
+    world.delete_folder(old_folder);
 }
 
 /// Each site loses a server for good, so some logs lose three. All is archived by then, so nothing may be lost.
@@ -76,7 +89,7 @@ fn recover_unsafely(world: &mut World, rng: &mut ChaCha8Rng) {
     world.run_until_whole(WHOLE_WITHIN);
     world.run_for(Duration::from_secs(120));
     let before = readable(world);
-    let lost = [0, 2, 4].map(|first| world.servers()[first + rng.random_range(0..2)]);
+    let lost = one_of_each_site(world, rng);
     lost.iter()
         .for_each(|&id| world.inflict(Fault::CutPower(id)));
     world.inflict(Fault::UnsafeRecovery(lost.into()));
@@ -85,13 +98,14 @@ fn recover_unsafely(world: &mut World, rng: &mut ChaCha8Rng) {
     assert_eq!(readable(world), before);
 }
 
-fn readable(world: &mut World) -> Vec<Vec<u64>> {
+pub(super) fn readable(world: &mut World) -> Vec<Vec<u64>> {
     Vec::from_iter((0..world.fleet.len()).map(|it| world.readable(it)))
 }
 
-fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng) {
+fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng, upheaval: Option<Upheaval>) {
     let vehicles = 0..world.fleet.len();
     let (first, archived) = spell(world, rng);
+    let aftermath = upheaval.map(|it| it.befall(world, rng)).unwrap_or_default();
     let (second, _) = spell(world, rng);
     spell_without_a_copy(world, rng);
     let had = Vec::from_iter(vehicles.clone().map(|it| world.readable(it)));
@@ -121,24 +135,39 @@ fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng) {
             }
         }
     }
+    disks.extend(aftermath.lost_disks);
     let old = format!("group-{:016x}", world.directory().group);
     world.restore_from_disks(&disks);
-    world.delete_folder(&old);
-    world.run_until_whole(WHOLE_WITHIN);
+    start_without(world, &old);
     for vehicle in vehicles {
-        let session = world.session_of(vehicle);
-        let (left, had) = (world.readable(vehicle), &had[vehicle]);
+        let (mut left, had) = (world.readable(vehicle), &had[vehicle]);
+        audit_after_losses(world, vehicle, &left);
+        // Earlier disks may bring back what an unsafe recovery gave up, unless that has been erased since.
+        let erased = world.promises.erasable(world.session_of(vehicle));
+        let is_back = |it: &u64| *it >= erased && aftermath.given_up.contains(&(vehicle, *it));
+        left.retain(|it| had.contains(it) || !is_back(it));
         let kept = &had[..had.partition_point(|it| *it < covered[vehicle])];
         assert!(
             left.starts_with(kept) && left.iter().all(|it| had.contains(it)),
             "vehicle {vehicle} had {had:?}, the disks have {kept:?}, and {left:?} are left"
         );
-        let is_lost = |it: &u64| !left.contains(it) && *it >= world.promises.erasable(session);
-        if let Some(last) = (0..world.acked(vehicle)).rfind(is_lost) {
-            world.operator.audit_from.insert(session, last + 1);
-        }
     }
     settle(world);
+}
+
+/// From now on, audits begin after the last report that is not `left`.
+pub(super) fn audit_after_losses(world: &mut World, vehicle: usize, left: &[u64]) {
+    let session = world.session_of(vehicle);
+    let is_lost = |it: &u64| !left.contains(it) && *it >= world.promises.erasable(session);
+    if let Some(last) = (0..world.acked(vehicle)).rfind(is_lost) {
+        world.operator.audit_from.insert(session, last + 1);
+    }
+}
+
+pub(super) fn one_of_each_site(world: &World, rng: &mut ChaCha8Rng) -> [ServerId; 3] {
+    let mut servers = world.servers();
+    servers.sort_by_key(|id| world.machines[id].site);
+    [0, 2, 4].map(|first| servers[first + rng.random_range(0..2)])
 }
 
 /// Returns a copy of the disks, and the last flush of each segment that the store had then.
@@ -167,7 +196,7 @@ fn spell_without_a_copy(world: &mut World, rng: &mut ChaCha8Rng) {
 }
 
 /// Returns how long the faults have left to run.
-fn trouble(world: &mut World, rng: &mut ChaCha8Rng) -> Duration {
+pub(super) fn trouble(world: &mut World, rng: &mut ChaCha8Rng) -> Duration {
     world.is_reporting = true;
     let ends = world.now() + SPELL;
     let mut spell = Spell::new(world, rng);
@@ -182,7 +211,7 @@ fn trouble(world: &mut World, rng: &mut ChaCha8Rng) -> Duration {
     spell.calm_at.saturating_sub(spell.world.now())
 }
 
-fn calm_down(world: &mut World, rest: Duration) {
+pub(super) fn calm_down(world: &mut World, rest: Duration) {
     world.run_for(rest);
     world.is_reporting = false;
     world.run_until_acked(ACKED_WITHIN);
@@ -190,7 +219,7 @@ fn calm_down(world: &mut World, rest: Duration) {
     world.run_for(REST);
 }
 
-fn settle(world: &mut World) {
+pub(super) fn settle(world: &mut World) {
     let until = world.now() + WHOLE_WITHIN;
     while !world.has_done_all_commands() || !world.assessment().doubts.is_empty() {
         if world.now() >= until {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use directory::{Directory, GroupVersion, Invalid, Layout, LogId, Phase};
+use directory::{Directory, GroupVersion, Invalid, Layout, LogId, Phase, UnsafeRecoveries};
 use keys::SeriesSecret;
 use wire::{Prefix, SessionId, ShardId};
 
@@ -301,7 +301,19 @@ fn plan_as_listed(
             blocked_names,
             archive,
             mandate,
+            reinstated,
         } => {
+            if let Some(reinstated) = reinstated
+                && secret.series() > gossip.directory().latest_series()
+            {
+                let ours = gossip.directory();
+                check_follows(&layout.unsafe_recoveries, ours)?;
+                // A thief can remove each server only once, and `--reinstate` can name them all beforehand.
+                let mut removed = ours.layout.removed.difference(&reinstated);
+                if let Some(&id) = removed.find(|id| layout.has_server(**id)) {
+                    return Err(Refusal::RemovedMeanwhile(id));
+                }
+            }
             let version = Directory::first_version_of(secret.series());
             begin_series(gossip, *secret, |directory| {
                 layout.place_like(&directory.layout);
@@ -388,6 +400,7 @@ fn plan_as_listed(
             if !servers.is_subset(&layout.unsafe_recoveries.servers)
                 || secret.series() > gossip.directory().latest_series()
             {
+                check_follows(&unsafe_recoveries.value, gossip.directory())?;
                 let mut trial = layout.clone();
                 trial
                     .unsafe_recoveries
@@ -454,6 +467,13 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         _ => gossip.may_take_commands(),
     };
     is_current.then_some(()).ok_or(Refusal::NotCurrent)
+}
+
+/// An order is planned from a survey, which may be as old as its operator was slow to answer.
+fn check_follows(surveyed: &UnsafeRecoveries, ours: &Directory) -> Result<(), Refusal> {
+    let follows =
+        ours.group_version() < GroupVersion::V2 || surveyed.include(&ours.layout.unsafe_recoveries);
+    follows.then_some(()).ok_or(Refusal::RecoveredMeanwhile)
 }
 
 /// For a change that the control group may be unable to elect a leader without. It takes effect here.

@@ -334,29 +334,8 @@ async fn rekey_fresh(
     .await
 }
 
-async fn recover(
-    api: Api,
-    Json(Recover {
-        secret,
-        recovery,
-        layout,
-        blocked_names,
-        archive,
-        mandate,
-    }): Json<Recover>,
-) -> Reply {
-    ask(
-        api,
-        Request::Recover {
-            mandate: mandate.map(Box::new),
-            secret: secret.into(),
-            recovery,
-            layout: Box::new(layout),
-            blocked_names,
-            archive: archive.map(Box::new),
-        },
-    )
-    .await
+async fn recover(api: Api, Json(body): Json<Recover>) -> Reply {
+    ask(api, body.into()).await
 }
 
 #[derive(serde::Deserialize)]

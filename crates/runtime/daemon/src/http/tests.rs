@@ -129,7 +129,7 @@ impl Served {
             [
                 client.rekey(1),
                 client.rekey_fresh(&api::FreshRekey {
-                    secret: authority.fresh_series(Default::default()).unwrap(),
+                    secret: authority.unsurveyed_series(Default::default()).unwrap(),
                     signed: Default::default(),
                     removed: [].into(),
                 }),

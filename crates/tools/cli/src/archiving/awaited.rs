@@ -37,8 +37,6 @@ pub enum Backups {
     Later,
     /// The group needs a restore whatever they hold, since its servers are on copies of their files.
     OnCopies,
-    /// A restore has shut the group, which writes no backup until it is open. It can be recovered, and stays shut.
-    Shut,
     /// Most of the servers that answer are on copies, but too few have started to tell whether a log has lost too many.
     MayBeOnCopies,
     /// Only the store can tell snapshots from a blackout. Some shard is waiting for it, or none has had a leader to ask.
@@ -61,12 +59,11 @@ impl Backups {
             let mut statuses = group.statuses(servers);
             match Overview::sign_that_needs_a_restore(&statuses) {
                 Some(Rollback::BehindBackup) => return Self::Later,
-                Some(Rollback::CopiedDisk) => return Self::OnCopies,
-                Some(Rollback::Shut) => return Self::Shut,
+                Some(Rollback::CopiedDisk | Rollback::Shut) => return Self::OnCopies,
                 _ => {}
             }
             let is_a_copy = |it: &GroupStatus| signs(it).any(|it| it == Rollback::CopiedDisk);
-            if look + 1 == MAX_LOOKS && crate::majority::most(&statuses, is_a_copy) {
+            if look + 1 == MAX_LOOKS && orders::belief::most(&statuses, is_a_copy) {
                 return Self::MayBeOnCopies;
             }
             // Servers that have just started have yet to find out how many are on copies.
@@ -123,12 +120,6 @@ impl Backups {
             Self::MayBeOnCopies => {
                 "Most of the servers that answer have been started on copies of their data directories, so start the rest and see `wrenfield status`. The group may need a restore"
             }
-            Self::Shut => {
-                return consent.ask(
-                    "A restore in place has shut the group, and was never finished. Stop it and run `wrenfield restore --disk` \
-                     first, since afterwards that will need --trust-earlier-backups.",
-                );
-            }
             Self::MayBeOnSnapshots => {
                 return consent.ask(
                     "The shards have yet to compare their logs with the archive's backups. If the servers have been \
@@ -148,9 +139,13 @@ impl Backups {
 /// As [`Backups::ask_before_a_cure`], for a cure that leaves the archive as it is.
 pub fn ask_if_gone_back(group: &mut Group, consent: &Consent) -> anyhow::Result<()> {
     let latest = group.latest_directory()?;
-    let servers = latest.layout.servers().map(|(id, it)| (id, it.clone()));
-    Backups::look(group, &servers.collect(), latest.archive.as_ref(), false)
-        .ask_before_a_cure(consent)
+    Backups::look(
+        group,
+        &latest.layout.in_service(),
+        latest.archive.as_ref(),
+        false,
+    )
+    .ask_before_a_cure(consent)
 }
 
 /// Comes before any change of store or of its owner, after which shards that have gone back would find nothing amiss.

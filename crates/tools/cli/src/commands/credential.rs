@@ -13,6 +13,7 @@ use anyhow::{Context, bail, ensure};
 use api::{Health, Identity, PublicDirectory};
 use authority::{Authority, Paths, read_credential_list};
 use directory::{CredentialList, GroupVersion, Member, ServerId};
+use orders::Folder;
 
 use super::limits::{self, LimitFlags};
 use crate::{
@@ -447,11 +448,7 @@ impl Audience {
         // The first to answer may have been removed from another machine, and have heard nothing since.
         let (directory, servers) = match (group.latest_directory(), local_members(paths)) {
             (Ok(seen), _) => {
-                let servers = seen
-                    .layout
-                    .servers()
-                    .map(|(id, member)| (id, member.clone()))
-                    .collect();
+                let servers = seen.layout.in_service();
                 (Some(seen), servers)
             }
             (Err(error), listed) => (None, listed.map_err(|_| error)?),

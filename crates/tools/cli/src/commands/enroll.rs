@@ -114,7 +114,7 @@ impl Enroll {
         if let Some(seen) = &mut seen
             && let Ok(survey) = Survey::take(&authority, seen)
         {
-            survey.agree_to_enroll(&mut authority, group.as_mut().unwrap_or(seen))?;
+            survey::agree_to_enroll(&survey, &mut authority, group.as_mut().unwrap_or(seen))?;
             never_lost = claims_never_lost(&authority, &survey)?;
             theirs = Layout {
                 unsafe_recoveries: survey.signed(&authority).unsafe_recoveries(),
@@ -203,7 +203,8 @@ impl Enroll {
         )?;
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
-        Survey::take(&authority, &mut group)?.agree_to_enroll(&mut authority, &mut group)?;
+        let survey = Survey::take(&authority, &mut group)?;
+        survey::agree_to_enroll(&survey, &mut authority, &mut group)?;
         // A vehicle that is neither registered nor in the ledger can be given a key in no other way.
         let session = group.look_up_by_hash(paths, word, paths.look_up(word)?)?;
         let session = session.with_context(|| unknown_vehicle(word))?;

@@ -1,12 +1,12 @@
 //! `rekey` and `revoke`: putting an end to keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow, ensure};
 use api::{FreshRekey, Refusal, Registration};
 use authority::{Authority, Name, Paths};
 use directory::{Member, ServerId, Statements};
-use wire::{KeyId, Prefix, PublicKey, SessionId};
+use wire::{Prefix, PublicKey, SessionId};
 
 use super::register::check_names_are_free;
 use crate::{
@@ -73,11 +73,11 @@ pub fn rekey_fresh_at(
     signed: Statements,
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
-    let (last, removed) = prepare_series(authority, group)?;
-    let in_use = Survey::take(authority, group)?.signed(authority);
-    refuse_a_half_restored(authority, &in_use)?;
+    let survey = Survey::take(authority, group)?;
+    let removed = survey.removals(authority)?;
+    survey::keep_from_the_removed(&survey, authority, group)?;
     let rekey = FreshRekey {
-        secret: authority.curing_series(last)?,
+        secret: authority.curing_series(&survey.signed(authority))?,
         removed,
         signed,
     };
@@ -85,29 +85,6 @@ pub fn rekey_fresh_at(
     group.finish(|server| server.rekey_fresh(&rekey))?;
     authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
     Ok(rekey.secret.series())
-}
-
-/// Real vehicles would move to a new series, so none is for what release 0.1.0 has left of a restore in place. Both the folder
-/// and the group must say that it is, since a spare machine could give the running group its series.
-pub fn refuse_a_half_restored(authority: &Authority, in_use: &Statements) -> anyhow::Result<()> {
-    ensure!(
-        !(authority.handshake_key().is_for_servers_only()
-            && in_use.series.is_some_and(|it| it.is_for_servers_only())),
-        "this group is a rehearsal in place, or half restored; stop it, and run `wrenfield restore` on the copies of its disks"
-    );
-    Ok(())
-}
-
-/// What the next series must follow, and the servers that must not be given it.
-fn prepare_series(
-    authority: &Authority,
-    group: &mut Group,
-) -> anyhow::Result<(KeyId, BTreeSet<ServerId>)> {
-    let survey = Survey::take(authority, group)?;
-    let in_use = survey.signed(authority).key_id();
-    let removed = survey.removals(authority, "recover")?;
-    survey.keep_from_the_removed(authority, group)?;
-    Ok((in_use, removed))
 }
 
 /// Stop accepting a vehicle's reports, for good. Those already saved can still be read

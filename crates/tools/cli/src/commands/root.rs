@@ -14,6 +14,7 @@ use api::{
 };
 use authority::{Authority, Paths};
 use directory::{LogId, Statements};
+use orders::Folder;
 use wire::SessionId;
 
 use super::{
@@ -202,8 +203,7 @@ impl Roll {
         loop {
             let Ok((seen, statuses)) = self.target.connect(paths).and_then(|mut group| {
                 let layout = group.latest_directory()?.layout;
-                let members = layout.servers().map(|(id, it)| (id, it.clone()));
-                let statuses = group.statuses(&members.collect());
+                let statuses = group.statuses(&layout.in_service());
                 Ok((Overview::gather(&mut group, paths)?, statuses))
             }) else {
                 return Ok(false);
@@ -263,13 +263,7 @@ impl Roll {
             let kept = foreign.iter().map(|it| authority.sign(it.clone()));
             let kept = Vec::from_iter(kept).into();
             let mut servers = authority.plan().members_in_service()?;
-            servers.extend(
-                survey
-                    .latest()
-                    .layout
-                    .servers()
-                    .map(|(id, it)| (id, it.clone())),
-            );
+            servers.extend(survey.latest().layout.in_service());
             servers.retain(|id, _| !survey.has_removed(*id));
             let refused = harm::refused_by(&kept, &group, &servers);
             ensure!(
@@ -326,11 +320,7 @@ impl Retire {
             .map(|it| it.holder.clone())
             .filter(|it| !matches!(it, Identity::Server(_)));
         // Only a connection shows which certificate a server is really running with.
-        let servers = directory
-            .layout
-            .servers()
-            .map(|(id, member)| (id, member.clone()))
-            .collect();
+        let servers = directory.layout.in_service();
         let answers = group.at_each(&servers, |server| {
             Client::new(&credentials, server.address())
                 .with_timeout(PROBE_TIMEOUT)

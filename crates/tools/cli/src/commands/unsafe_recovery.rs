@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory, ShardStage};
 use authority::{Authority, Paths};
 use directory::{Layout, LogId, Phase, ReplicaReports, ServerId};
+use orders::{Folder, Survey};
 
 use super::membership::note_removal;
 use crate::{
@@ -65,7 +66,9 @@ impl UnsafeRecovery {
             return self.give_up_history(paths);
         }
         let mut authority = Authority::open(paths.dir())?;
-        let mut group = survey::reach(&mut authority, &self.target, paths)?;
+        let mut group = self.target.connect(paths)?;
+        let survey = Survey::take(&authority, &mut group)?;
+        survey::agree(&survey, &mut authority, &mut group)?;
         let directory = settled_directory(&mut group)?;
         let mut layout = directory.layout.clone();
         // It is about to be signed again, and a stolen server could have added to it.
@@ -140,9 +143,7 @@ impl UnsafeRecovery {
         group.avoid_removed_in(&layout);
         let mut group = group.refusing_servers(layout.removed.iter().copied());
         authority.note_cure(&directory.store_certificate)?;
-        let signed = authority.verified(&directory.signed);
-        super::keys::refuse_a_half_restored(&authority, &signed)?;
-        let secret = authority.fresh_series(signed.key_id())?;
+        let secret = authority.fresh_series(&survey.signed(&authority))?;
 
         let unsafe_recovery = api::UnsafeRecovery {
             unsafe_recoveries: authority.sign(layout.unsafe_recoveries.clone()),
@@ -263,7 +264,7 @@ fn history_where(
 }
 
 fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
-    let servers = layout.servers().map(|(id, it)| (id, it.clone())).collect();
+    let servers = layout.in_service();
     let answers = survey::ask_each(group, &servers, api::Client::replicas);
     answers
         .into_iter()
@@ -273,10 +274,10 @@ fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
 }
 
 fn are_on_copies(group: &Group, layout: &Layout) -> bool {
-    let servers = layout.servers().map(|(id, it)| (id, it.clone())).collect();
+    let servers = layout.in_service();
     let disks = survey::ask_each(group, &servers, |it| Ok(it.replicas()?.disk));
     let used = disks.values().filter(|it| !it.eras.is_empty());
-    crate::majority::most(used, |it| it.is_an_unproven_copy)
+    orders::belief::most(used, |it| it.is_an_unproven_copy)
 }
 
 /// The last directory of a control group that has just been lost may still be spreading, so this gives that 10 s.
@@ -284,8 +285,7 @@ fn settled_directory(group: &mut Group) -> anyhow::Result<PublicDirectory> {
     let deadline = Instant::now() + Duration::from_secs(10);
     loop {
         let seen = group.ask(api::Client::directory)?;
-        let members = seen.layout.servers().map(|(id, it)| (id, it.clone()));
-        let theirs = survey::ask_each(group, &members.collect(), |server| {
+        let theirs = survey::ask_each(group, &seen.layout.in_service(), |server| {
             Ok(server.directory()?.version)
         });
         if theirs.values().all(|it| *it == seen.version) || Instant::now() > deadline {

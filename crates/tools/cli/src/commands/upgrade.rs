@@ -11,7 +11,7 @@ use crate::{
     group::{Group, Target},
     mandate,
     overview::{Overview, upgrade_steps},
-    survey::{Survey, ask_each},
+    survey::{self, Survey, ask_each},
     text,
     waiting::{Look, Waiting},
 };
@@ -53,7 +53,7 @@ impl Upgrade {
 
 fn finalise(authority: &mut Authority, group: &mut Group) -> anyhow::Result<health::Upgrade> {
     let survey = Survey::take(authority, group)?;
-    survey.agree(authority, group)?;
+    survey::agree(&survey, authority, group)?;
     let (members, listed) = (survey.members(), survey.latest().group_version);
     // Each speaks for itself, since a stolen server could say anything of the others.
     let look = |group: &Group| {

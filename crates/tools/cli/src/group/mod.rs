@@ -14,13 +14,14 @@ use std::{
 use anyhow::{Context, anyhow};
 use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Revoked};
 use directory::{CredentialList, Member, ServerId};
+use orders::{Servers, belief};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 pub use self::{
     target::{Target, TargetOrServer, find_server, local_members, own_api_address, router_control},
     vehicles::{is_given_up, unknown_vehicle},
 };
-use crate::{histories::Histories, text};
+use crate::text;
 
 /// Outlasts a failover several times over.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -128,30 +129,8 @@ impl Group {
     /// Any one server's copy may be behind, or of another history.
     pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
         let first = self.ask(Client::directory)?;
-        let members = first
-            .layout
-            .servers()
-            .map(|(id, member)| (id, member.clone()))
-            .collect();
-        let others = self.at_each(&members, |server| {
-            server.with_timeout(PROBE_TIMEOUT).directory()
-        });
-        let others = others
-            .into_iter()
-            .filter_map(|(id, it)| Some((Some(id), it.ok()?)));
-        let mut seen = Vec::from_iter(others.chain([(None, first)]));
-        let histories = Histories::of(seen.iter().map(|(id, it)| (*id, it)));
-        seen.retain(|(_, it)| histories.goes_on(it));
-        let latest = seen.into_iter().map(|it| it.1).reduce(|a, mut b| {
-            // A removal needs no quorum, and without one it raises no version.
-            if a.version == b.version {
-                let members = b.layout.members.keys();
-                let removed = members.filter(|id| a.layout.removed.contains(id));
-                b.layout.removed.extend(removed);
-            }
-            if a.version > b.version { a } else { b }
-        });
-        Ok(latest.expect("some history goes on"))
+        let others = self.directories(&first.layout.in_service());
+        Ok(belief::latest(first, others))
     }
 
     /// The group's status as several of `members` see it. Any one of them may be empty, or cut off.
@@ -167,14 +146,10 @@ impl Group {
     /// what it last knew. Returns whether there was any.
     pub fn avoid_the_removed(&mut self) -> anyhow::Result<bool> {
         let layout = self.ask(Client::directory)?.layout;
-        let members = BTreeMap::from_iter(layout.servers().map(|(id, it)| (id, it.clone())));
-        let seen = crate::survey::ask_each(self, &members, |server| {
-            Ok(server.directory()?.layout.removed)
-        });
-        let before = self.servers.len();
+        let members = layout.in_service();
+        let (seen, before) = (self.directories(&members), self.servers.len());
         for (id, member) in &members {
-            let others = seen.iter().filter(|(other, _)| *other != id);
-            if crate::majority::most(others, |(_, it)| it.contains(id)) {
+            if belief::is_removed(*id, &seen) {
                 self.avoid(member);
             }
         }
@@ -260,10 +235,7 @@ impl Group {
             seen.ok().map(|it| it.version)
         };
         let versions = at_once(&self.servers, version);
-        // Not the latest, which a thief could claim to have.
-        let mut known = Vec::from_iter(versions.iter().flatten().copied());
-        known.sort_unstable();
-        let usual = known.get(known.len() / 2).copied();
+        let usual = belief::usual(versions.iter().flatten().copied());
         let mut servers = Vec::from_iter(self.servers.drain(..).zip(versions));
         servers.sort_by_key(|(_, version)| *version < usual);
         self.servers = servers.into_iter().map(|(server, _)| server).collect();

@@ -326,7 +326,7 @@ impl Overview {
             }));
             Self::reason_to_restore(&Vec::from_iter(&logs))
         }));
-        let is_common = crate::majority::most(&signs, Option::is_some);
+        let is_common = orders::belief::most(&signs, Option::is_some);
         let signs = signs.into_iter().flatten();
         signs
             .filter(|it| is_common || *it == api::Rollback::BehindBackup)

@@ -531,7 +531,7 @@ fn after_a_recovery_commands_say_that_history_is_in_the_forgotten_store() {
     );
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
-    group.run("recover");
+    group.run("recover --forget-archive");
 
     assert_mentions(
         &group.run("archive"),

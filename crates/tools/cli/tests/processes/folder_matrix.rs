@@ -554,7 +554,7 @@ fn after_an_add_a_rekey_and_a_new_key_that_never_reached_the_group() {
             .provision(ServerPlan::new("s3", listen), None)
             .unwrap();
         authority
-            .fresh_series(row.directory().signed.key_id())
+            .unsurveyed_series(row.directory().signed.key_id())
             .unwrap();
         let reader = Identity::Reader("analyst".into());
         authority
@@ -578,11 +578,14 @@ fn after_a_recover_that_reached_one_server() {
         let (authority, signed) = (row.authority(), row.directory().signed);
         let replicas = |id| (ServerId(id), row.group.api(id).replicas().unwrap().replicas);
         let rounds = [(); 2].map(|()| INITIAL_VOTERS.map(replicas).into());
-        let secret = authority.curing_series(signed.key_id()).unwrap();
+        let secret = authority
+            .as_a_cure(authority.unsurveyed_series(signed.key_id()).unwrap())
+            .unwrap();
         let mut layout = authority.directory().layout.clone();
         let recovery = layout.place_as_found(rounds.each_ref(), &signed, secret.series());
         let recover = api::Recover {
             mandate: None,
+            reinstated: None,
             secret,
             recovery: authority.sign(recovery),
             layout,

@@ -189,29 +189,6 @@ fn unknown_to_the_authority(group: &Group, change: impl FnOnce()) {
     (backup.into_iter()).for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 }
 
-/// A replica that a log has left names its last voters until it is deleted or rejoins. Until then, `recover` rightly
-/// asks about a removal that its records lack.
-fn remove_without_trace(group: &Group, server: u16) {
-    group.run(&format!("remove {server}"));
-    wait_until("no replica to name it", || {
-        let mut replicas = (1..server).flat_map(|id| group.api(id).replicas().unwrap().replicas);
-        replicas.all(|it| it.voters.union(&it.others).all(|id| id.0 != server))
-    });
-}
-
-/// The planner may begin a move at any moment, and a new replica names its log's first voters until it has a checkpoint.
-/// So `recover` may yet ask about server 7. It must stop asking, and may fail in no other way.
-fn recover_between_moves(group: &Group) {
-    wait_until("recover to stop asking", || {
-        let mut recover = group.start("recover", "");
-        let has_succeeded = recover.wait().success();
-        if !has_succeeded {
-            assert_mentions(&recover.stderr(), &["servers 7 have been removed"]);
-        }
-        has_succeeded
-    });
-}
-
 #[test]
 fn recover_from_an_old_authority_keeps_the_shards_of_a_site_that_has_come_and_gone() {
     let group = Group::with("--vehicles 0");
@@ -221,11 +198,11 @@ fn recover_from_an_old_authority_keeps_the_shards_of_a_site_that_has_come_and_go
         group.run("enroll van --home north");
         van.insert(group.van("van")).report(group.router());
         group.run("split 6");
-        remove_without_trace(&group, 7);
+        group.run("remove 7");
     });
     let mut van = van.unwrap();
 
-    recover_between_moves(&group);
+    group.run("recover");
     let layout = group.api(1).directory().unwrap().layout;
     assert!(layout.roots().any(|it| it.0 == 6));
     van.report(group.router());
@@ -245,7 +222,7 @@ fn recover_keeps_the_place_of_a_child_that_began_on_a_server_which_it_never_knew
         let _server = group.start_server(7);
         group.wait_until_healthy();
         (0..6).for_each(|root| drop(group.run(&format!("split {root}"))));
-        remove_without_trace(&group, 7);
+        group.run("remove 7");
     });
     let initial_voters = || {
         let shards = group.api(1).directory().unwrap().layout.shards;
@@ -254,7 +231,7 @@ fn recover_keeps_the_place_of_a_child_that_began_on_a_server_which_it_never_knew
     let before = initial_voters();
     assert!(before.iter().flatten().any(|it| it.0 == 7));
 
-    recover_between_moves(&group);
+    group.run("recover");
     van.report(group.router());
     group.wait_until_healthy();
     assert_eq!(initial_voters(), before);

@@ -64,7 +64,7 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
         van.report(router);
     }
     assert_eq!(known_to(&van).id().root_number(), 1);
-    let secret = thief.fresh_series(thief.handshake_key().id()).unwrap();
+    let secret = thief.unsurveyed_series(thief.handshake_key().id()).unwrap();
     let rekey = FreshRekey {
         secret,
         removed: [].into(),
@@ -190,7 +190,7 @@ fn a_series_that_two_copies_of_the_authority_both_sign_ends_up_with_one_key() {
     wait_to_be_after(in_use);
     let secret = Authority::open(group.paths.dir())
         .unwrap()
-        .fresh_series(Default::default())
+        .unsurveyed_series(Default::default())
         .unwrap();
     let rival = FreshRekey {
         secret,

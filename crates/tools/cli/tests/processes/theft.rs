@@ -153,7 +153,7 @@ fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() 
         fs::read_to_string(group.paths.server_folder(ServerId(6)).join("group.secret")).unwrap();
     let secret = Authority::open(group.paths.dir())
         .unwrap()
-        .fresh_series(Default::default())
+        .unsurveyed_series(Default::default())
         .unwrap();
     let rekey = api::FreshRekey {
         secret,

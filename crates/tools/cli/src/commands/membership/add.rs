@@ -7,6 +7,7 @@ use api::PublicDirectory;
 use authority::{Authority, Bgp, Paths, Plan, Provisioner, ServerPlan};
 use daemon::Listen;
 use directory::{Addresses, Layout, LayoutError, REPLICAS, Region, ServerId, Site};
+use orders::Folder;
 
 use super::{list_targets, tell_router};
 use crate::{

@@ -4,8 +4,9 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use api::PublicDirectory;
-use authority::Authority;
 use directory::{ServerId, Statements};
+
+use crate::Folder;
 
 /// A directory, and the server that gave it if that is one which counts. A thief could list one server many times.
 pub type Answer<'a> = (Option<ServerId>, &'a PublicDirectory);
@@ -23,13 +24,13 @@ struct History {
 impl Histories {
     /// Goes only by what a root has signed.
     pub fn verified<'a>(
-        authority: &Authority,
+        folder: &impl Folder,
         answers: impl IntoIterator<Item = Answer<'a>>,
     ) -> Self {
         let mut answers = Vec::from_iter(answers);
         let is_one = (answers.windows(2))
             .all(|pair| pair[0].1.signed.is_of_the_history_of(&pair[1].1.signed));
-        answers.retain(|(_, it)| !is_one && authority.is_from_some_root(&it.signed));
+        answers.retain(|(_, it)| !is_one && folder.is_from_some_root(&it.signed));
         Self::of(answers)
     }
 

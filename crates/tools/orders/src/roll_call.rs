@@ -4,26 +4,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{bail, ensure};
-use api::{Client, PublicDirectory};
-use authority::{Authority, Plan};
+use anyhow::{Context, bail, ensure};
+use api::PublicDirectory;
 use directory::{
-    Addresses, Layout, LogId, Member, PrefixClaims, ReplicaReports, ReplicaStage, ServerId, Site,
+    Addresses, Layout, LogId, Member, PrefixClaims, ReplicaReports, ReplicaStage, ReplicaState,
+    ServerId, Site,
 };
 
-use crate::{group::Group, histories::Histories, survey::ask_each, text};
+use crate::{Folder, Roster, Servers, histories::Histories, recovery::Wishes, text};
 
 pub struct RollCall {
     /// The founding placements, with every server that has been found, and every removal.
     pub layout: Layout,
     /// The directory of each server that answered.
-    pub seen: Vec<PublicDirectory>,
+    pub(crate) seen: Vec<PublicDirectory>,
     /// Those that some directory has as removed, and the records here do not.
     pub removed_elsewhere: BTreeSet<ServerId>,
     /// Those that only a directory lists, and that do not answer.
     pub silent: BTreeSet<ServerId>,
     /// Those on record here whose id is another server's in some directory.
     disputed: BTreeMap<ServerId, String>,
+    /// The records here.
+    ours: Roster,
     /// What the plans say of the servers that were added with them. The rest of a plan was copied from a directory.
     first_hand: Vec<(ServerId, Description)>,
 }
@@ -41,60 +43,57 @@ fn of_another_history(ids: &[ServerId]) -> String {
 }
 
 impl RollCall {
-    /// `plans` are provisioners' records, which the operator vouches for.
     pub fn take(
-        authority: &Authority,
-        group: &mut Group,
-        plans: &[Plan],
-        ended: BTreeSet<ServerId>,
-        reinstated: &BTreeSet<ServerId>,
+        folder: &impl Folder,
+        group: &mut impl Servers,
+        wishes: &Wishes,
     ) -> anyhow::Result<Self> {
-        let plan = authority.plan();
-        let sites = plan.known_sites().map(|(id, site)| (id, site.clone()));
+        let (ours, reinstated) = (folder.roster()?, wishes.reinstated());
         let mut roll = Self {
             layout: Layout {
-                sites: sites.collect(),
-                members: plan.members()?,
-                removed: ended,
-                ..authority.directory().layout.clone()
+                sites: ours.sites.clone(),
+                members: ours.members.clone(),
+                removed: &wishes.stolen | &ours.retired,
+                ..folder.founding().layout.clone()
             },
             seen: Vec::new(),
             removed_elsewhere: BTreeSet::new(),
             silent: BTreeSet::new(),
             disputed: BTreeMap::new(),
+            ours: ours.clone(),
             first_hand: Vec::new(),
         };
-        let recorded = plan.members_in_service()?;
-        let answers = ask_each(group, &recorded, Client::directory);
+        let mut recorded = ours.in_service();
+        recorded.retain(|id, _| !wishes.stolen.contains(id));
+        let answers = group.directories(&recorded);
         for it in answers.values() {
-            authority.check_group(it.group)?;
+            folder.check_group(it.group)?;
         }
-        let histories =
-            Histories::verified(authority, answers.iter().map(|(id, it)| (Some(*id), it)));
+        let histories = Histories::verified(folder, answers.iter().map(|(id, it)| (Some(*id), it)));
         let others = answers.iter().filter(|(_, it)| !histories.goes_on(it));
         let others = Vec::from_iter(others.map(|(id, _)| *id));
         ensure!(others.is_empty(), of_another_history(&others));
         let on_record = Vec::from_iter(answers.keys().copied());
         roll.seen.extend(answers.into_values());
+        let mut silence = Ok(());
         if roll.seen.is_empty() {
             // All of those may have been replaced, and --api may name one of the others.
-            roll.seen.extend(group.ask(Client::directory));
+            silence = group.any_directory().map(|it| roll.seen.push(it));
         }
         let mut copied = Vec::new();
-        for theirs in plans {
-            for (id, member) in theirs.members()? {
-                let site = theirs.sites[usize::from(member.site.0) - 1].clone();
-                let it = (member, site);
-                if !theirs.is_first_hand(id) {
+        for theirs in &wishes.plans {
+            for (&id, member) in &theirs.members {
+                let it = (member.clone(), theirs.sites[&member.site].clone());
+                if !theirs.first_hand.contains(&id) {
                     copied.push((id, it));
                     continue;
                 }
-                if !plan.is_first_hand(id) && !roll.lists_as(id, &it) {
+                if !ours.first_hand.contains(&id) && !roll.lists_as(id, &it) {
                     roll.layout.members.remove(&id);
                 }
                 roll.first_hand.push((id, it));
             }
-            let removed = theirs.retired().filter(|id| !reinstated.contains(id));
+            let removed = theirs.retired.iter().filter(|id| !reinstated.contains(id));
             roll.layout.removed.extend(removed);
         }
         let vouched = [roll.first_hand.clone(), copied].concat();
@@ -120,33 +119,27 @@ impl RollCall {
                 break;
             }
             let members = next.iter().map(|(&id, it)| (id, it.0.clone())).collect();
-            let answers = ask_each(group, &members, |it| {
-                Ok((it.replicas()?.server, it.directory()?))
-            });
-            for (id, (server, directory)) in answers {
-                if server == id {
-                    let counted = (roll.seen.iter().enumerate())
-                        .map(|(nth, it)| (on_record.get(nth).copied(), it));
-                    let histories =
-                        Histories::verified(authority, counted.chain([(Some(id), &directory)]));
-                    ensure!(histories.goes_on(&directory), of_another_history(&[id]));
-                    ensure!(
-                        roll.seen.iter().all(|it| histories.goes_on(it)),
-                        "server {id} is of a later history than the servers on record here, so nothing was changed. \
+            for (id, directory) in group.directories(&group.genuine(&members)) {
+                let counted = (roll.seen.iter().enumerate())
+                    .map(|(nth, it)| (on_record.get(nth).copied(), it));
+                let histories =
+                    Histories::verified(folder, counted.chain([(Some(id), &directory)]));
+                ensure!(histories.goes_on(&directory), of_another_history(&[id]));
+                ensure!(
+                    roll.seen.iter().all(|it| histories.goes_on(it)),
+                    "server {id} is of a later history than the servers on record here, so nothing was changed. \
                          Stop those that had no part in the last restore, and run this again"
-                    );
-                    roll.list(id, next[&id].clone(), authority)?;
-                    roll.seen.push(directory);
-                }
+                );
+                roll.list(id, next[&id].clone(), folder)?;
+                roll.seen.push(directory);
             }
         }
-        ensure!(
-            !roll.seen.is_empty(),
-            "no server answers; start them first, or name one with --api"
-        );
+        if roll.seen.is_empty() {
+            silence.context("no server answers; start them first, or name one with --api")?;
+        }
         roll.seen
             .iter()
-            .try_for_each(|it| authority.check_group(it.group))?;
+            .try_for_each(|it| folder.check_group(it.group))?;
 
         roll.layout.removed.extend(&roll.removed_elsewhere);
         for (id, (member, site)) in Vec::from_iter(vouched.into_iter().chain(roll.described())) {
@@ -161,9 +154,7 @@ impl RollCall {
                     roll.layout.members.insert(id, member);
                 }
                 // No thief made it up, so it must answer like any that is on record.
-                None if roll.was_added_as(id, &member) => {
-                    roll.list(id, (member, site), authority)?
-                }
+                None if roll.was_added_as(id, &member) => roll.list(id, (member, site), folder)?,
                 None => _ = roll.silent.insert(id),
             }
         }
@@ -195,15 +186,11 @@ impl RollCall {
     }
 
     /// Fails if only a directory says where some server is, unless the operator has read that and `vouched` for it.
-    pub fn check_nothing_is_hearsay(
-        &self,
-        ours: &Plan,
-        vouched: Option<&str>,
-    ) -> anyhow::Result<()> {
+    pub(crate) fn check_nothing_is_hearsay(&self, vouched: Option<&str>) -> anyhow::Result<()> {
         let mut hearsay = String::new();
         for (id, member) in self.layout.servers() {
             let mut planned = self.first_hand.iter();
-            if ours.is_first_hand(id)
+            if self.ours.first_hand.contains(&id)
                 || planned.any(|(its, it)| *its == id && self.lists_as(id, it))
             {
                 continue;
@@ -226,9 +213,9 @@ impl RollCall {
             hearsay += &format!("* {}\n", line.escape_debug());
         }
         // The thief may write again between the operator's two commands.
-        let code = authority::fingerprint(&hearsay);
+        let code = &blake3::hash(hearsay.as_bytes()).to_hex()[..32];
         ensure!(
-            hearsay.is_empty() || vouched == Some(&code),
+            hearsay.is_empty() || vouched == Some(code),
             "only a directory, which a thief may have written, says that:\n{hearsay}The group was not changed. Give the \
              plan.toml of the provisioner or authority that added each as --plan. If that is lost, name as stolen any \
              server that is described wrongly, and once all of this is true, repeat this with --vouch {code}"
@@ -264,7 +251,7 @@ impl RollCall {
         &mut self,
         id: ServerId,
         (member, site): Description,
-        authority: &Authority,
+        folder: &impl Folder,
     ) -> anyhow::Result<()> {
         let ours = || {
             self.layout
@@ -274,7 +261,7 @@ impl RollCall {
         };
         let is_admitted = |(id, ours): (&ServerId, &Member)| {
             let mut layouts = self.seen.iter().map(|it| &it.layout);
-            authority.directory().layout.members.contains_key(id)
+            folder.founding().layout.members.contains_key(id)
                 || layouts.any(|it| {
                     it.members
                         .get(id)
@@ -303,7 +290,7 @@ impl RollCall {
         Ok(())
     }
 
-    pub fn why_it_must_answer(&self, id: ServerId) -> String {
+    pub(crate) fn why_it_must_answer(&self, id: ServerId) -> String {
         let mut why = format!("server {id} must answer: start it, or name it as stolen");
         if let Some(address) = self.disputed.get(&id) {
             why += &format!(
@@ -316,7 +303,7 @@ impl RollCall {
     }
 
     /// A root's claim names its site and its first voters, which may have come and gone without the records here.
-    pub fn list_added_roots(&mut self, claims: &PrefixClaims) -> anyhow::Result<()> {
+    pub(crate) fn list_added_roots(&mut self, claims: &PrefixClaims) -> anyhow::Result<()> {
         let confirmed = || claims.iter().filter(|it| it.is_confirmed);
         for claim in confirmed() {
             if let Some(home) = self
@@ -342,20 +329,13 @@ impl RollCall {
 
     /// Those removed elsewhere that are among the `recorded` members, or that a log may count on. To keep any other
     /// removal costs no report, even if a thief made it.
-    pub fn removals_in_doubt(
-        &self,
-        recorded: &BTreeMap<ServerId, Member>,
-        replicas: &ReplicaReports,
-    ) -> Vec<ServerId> {
-        let named = replicas
-            .values()
-            .flatten()
-            .flat_map(|it| it.voters.union(&it.others));
+    pub(crate) fn removals_in_doubt(&self, replicas: &ReplicaReports) -> Vec<ServerId> {
+        let named = of_the_latest_memberships(replicas).flat_map(|it| it.voters.union(&it.others));
         let placements = self.seen.iter().flat_map(|it| it.layout.placements());
         let needed = BTreeSet::from_iter(
             named
                 .chain(placements.flat_map(|(_, it)| &it.holders))
-                .chain(recorded.keys()),
+                .chain(self.ours.members.keys()),
         );
         let unexplained = self.removed_elsewhere.iter();
         let unexplained =
@@ -367,7 +347,7 @@ impl RollCall {
     }
 
     /// A server that a log counts on may be all that has its reports, whatever the records and the directories say.
-    pub fn check_nobody_is_missing(&self, replicas: &ReplicaReports) -> anyhow::Result<()> {
+    pub(crate) fn check_nobody_is_missing(&self, replicas: &ReplicaReports) -> anyhow::Result<()> {
         let states = || replicas.values().flatten();
         let opened = BTreeSet::from_iter(states().filter(|it| it.has_opened()).map(|it| it.log));
         let mut named = Vec::new();
@@ -394,4 +374,19 @@ impl RollCall {
         );
         Ok(())
     }
+}
+
+/// Leaves out each replica that has yet to apply a change of membership which another has applied, and which has
+/// therefore committed. A new, empty one names its log's first voters, however long ago those left.
+fn of_the_latest_memberships(replicas: &ReplicaReports) -> impl Iterator<Item = &ReplicaState> {
+    let states = || replicas.values().flatten();
+    let mut latest = BTreeMap::<_, u32>::new();
+    for state in states() {
+        // A thief may have begun a second log under a child's id. That cannot open, and outdoes none that has.
+        for has_opened in [false, state.has_opened()] {
+            let known = latest.entry((state.log, has_opened)).or_default();
+            *known = state.applied.generation.max(*known);
+        }
+    }
+    states().filter(move |it| it.applied.generation == latest[&(it.log, it.has_opened())])
 }
