@@ -13,3 +13,6 @@ These are the two designs that [the protocol](../docs/protocol.md) was drawn fro
 | Rekey | Session keys are derived afresh at a set rate; the MKI names the master key | Ticket keys rotate as the operator arranges | Both: keys are derived each period, and the ticket key rotates hourly |
 | Bytes | 22 a packet, or 28 with GCM | 22 a record, and a ticket of over 100 a resumption | 38 a packet |
 | A stolen server | Exposes the sessions whose keys it has | Exposes what its ticket keys sealed, unless resumption adds a key exchange | Exposes every session, 28 hours back and on until a fresh rekey |
+
+From SRTP comes what a context is (keys, an index and replay state), the lesson that only the keys can be copied freely, and short-lived keys from a master key.
+From TLS tickets comes letting the client carry the state.
