@@ -1,11 +1,9 @@
 # Bug 107: three overloads outlast their causes
 
-Status: open. Found by the review of 7bb62ac.
+Status: open only for narrow uplinks. Found by the review of 7bb62ac.
 
-Hung reads of the archive are fixed, and so is the shard that did not split. Narrow uplinks and the surge are open. None loses a report or gives a wrong answer.
-[Bulk on credit](bulk-on-credit.md) and [sparing full links](a-full-link-is-not-slow.md) have since shrunk both, and replaced most of the code that this entry describes.
-Since [pacing](pacing-credit.md#a-surge-on-a-full-loop), other vehicles keep to their bounds in all 64 surges. Two of those are still slow to clear.
-[Bursts no longer keep servers out](bursts-are-not-slowness.md), so the test of narrow uplinks passes, with little margin. Only the surge still has a test that is expected to fail.
+Hung reads of the archive, the shard that did not split and [the surge](#the-surge-fixed) are fixed. [Narrow uplinks](#narrow-uplinks-still-open) are open. None loses a report or gives a wrong answer.
+[Bulk on credit](bulk-on-credit.md), [sparing full links](a-full-link-is-not-slow.md), [pacing](pacing-credit.md#a-surge-on-a-full-loop) and [excusing bursts](bursts-are-not-slowness.md) have replaced most of the code that the earlier sections describe.
 
 We found a cure for most of each, and undid both, because they kept overloaded shards from splitting. With the scenario of `a_shard_that_is_deeply_overloaded_splits_by_itself`,
 1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both. [A second attempt](#the-second-attempt-at-both-cures) was not kept either.
@@ -122,3 +120,42 @@ All 1,024 runs then split, the slowest after 28 s.
 
 The costs are a byte in each sample, which changes the format of frames, and that a shard which is overloaded in both halves may split unevenly.
 `a_shard_splits_although_an_overload_mostly_shuts_out_one_half`, in `simulation/tests/growth.rs`, has two of those seeds. Since other changes shift the seeds, `a_load_can_be_divided_although_an_overload_mostly_shuts_out_one_half` shows the rule itself.
+
+## The surge, fixed
+
+On the two slow seeds, fresh reports took 79% and 85% of one server's loop. Now and then a few packets of backlog made its input wait long enough for it to shed.
+The shedder then told bulk for 2 s more that the loop lagged, though the refused vehicles were back in 200 ms. So the loop was 92% used, and idle for about half of its spare time.
+
+It now says so only until the last vehicle that it refused is due again. In a real overload, some always are away.
+
+| Seconds to clear, against a bound of 30 | Seed 48 | 51 | 61 | 64 | Others' worst wait after 2 s, against 1 s |
+|---|---|---|---|---|---|
+| Before, with the fix of [bug 701](bug-701-one-backlog-keeps-another-out.md) | 34.8 | 37.2 | 23.5 | 30.2 | 0.76 s |
+| Say so for 300 ms | 31.8 | 21.8 | 21.0 | 23.0 | 0.81 s |
+| **Say so until the refused vehicles are due** | **28.0** | **21.2** | **19.2** | **24.8** | **0.81 s** |
+| A reported lag begins no rest | 34.5 | 35.5 | 22.2 | 28.8 | 0.82 s |
+| Both of the last two | 31.8 | 20.5 | 20.2 | 24.2 | 0.76 s |
+| A target of 60 ms for a reported lag, and not 40 | 24.0 | 21.8 | 18.8 | 17.2 | 0.94 s |
+| One of 120 ms | 11.0 | 11.8 | 11.2 | 12.8 | 1.12 s |
+
+The last two rows gain by making fresh reports wait, so we took neither. All 64 seeds keep to the unchanged bounds, and `every_surge_keeps_to_its_bounds` is an ordinary test.
+**It has little margin:** the slowest seed takes 28 s, and the worst wait in a first second is 1.47 s against 1.5. Routes are drawn at random, so a draw can give one server more than it can clear in 30 s.
+
+## Narrow uplinks, still open
+
+`servers_come_back_to_narrow_links_that_are_wide_enough` passes on its own seed, but **its scenario failed on seven seeds of eight.** `known_issue_107_servers_come_back_after_every_squeeze` runs the others.
+
+The control group's leader is the busiest server, and its link is 27 kB/s. With no limit it sends 22 to 24 kB/s in the seconds after the squeeze, since every vehicle's report of 1 kB falls in them.
+So in one trace the queue from the squeeze stood at 0.7 to 1 s for over four seconds, and it was ejected. That link really was full.
+
+The rest feeds itself. Once its answers are over 300 ms late, servers check in by way of other replicas, and its successors sent up to 190 replies and 140 hints of the leader a second, where there are 60 check-ins.
+Each successor also leads a shard, sent up to 59 kB/s, and was ejected in turn.
+
+| Tried, on six seeds that fail | Still fail |
+|---|---|
+| Send no shards' rates to the other holders | 5 |
+| Forget a burst over 4 s, and not 1 | 4 |
+| Forget no burst while links lag | 4 |
+| Links of 160% of the need, and not 125%, on five of those seeds | 1, and another had that leader out for 15 s |
+
+None was kept. Next, keep check-ins with a leader that is late but still answers.

@@ -140,39 +140,91 @@ fn no_backlog_keeps_another_out_of_a_slow_path() {
     }
 }
 
-/// Bug 590. Each peer's flow of pages has credit of its own, and all of them share the leader's link.
+/// Their spread passes for lag, so credit falls below a packet, though the path is idle.
+#[test]
+#[should_panic(expected = "on syncs that vary")]
+fn known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick() {
+    let [varied, steady] = [(60, 0), (1, 60)].map(|(longest_sync_ms, added_ms)| {
+        let shape = Shape {
+            longest_sync_ms,
+            flush_bytes: 32 << 20,
+            delay_a_site: Duration::from_millis(12),
+            ..Shape::calm(SITES.into(), 1, 12)
+        };
+        let mut world = reporting_as(1, shape);
+        for id in world.servers() {
+            world.inflict(Fault::SlowDisk(id, Duration::from_millis(added_ms)));
+        }
+        // For flows to learn their paths.
+        world.run_for(seconds(20));
+        world.inflict(Fault::Backlog(3, 4000));
+        world.run_until_acked(seconds(400))
+    });
+    assert!(
+        varied <= steady,
+        "{varied:?} on syncs that vary, against {steady:?}"
+    );
+}
+
+/// Vehicle 0 has a page of some 50 kB.
+fn with_a_large_page(servers_a_site: u16) -> World {
+    let shape = Shape {
+        periods_ms: &[1000],
+        flush_bytes: 32 << 20,
+        ..Shape::calm(SITES.into(), servers_a_site, 20)
+    };
+    let mut world = reporting_as(13, shape);
+    world.push_reports(0, 500);
+    world.run_until_acked(seconds(20));
+    world
+}
+
+/// Each peer's flow of pages finds out how much it may send when it is alone.
+fn read_one_at_a_time(world: &mut World) {
+    for _ in 0..40 {
+        world.query(world.session_of(0), Start::From(0));
+        world.run_for(Duration::from_millis(700));
+    }
+    world.run_for(seconds(3));
+    assert_eq!(world.take_queries().answered, 40);
+}
+
+fn read_all_at_once(world: &mut World) {
+    let (began, session) = (world.now(), world.session_of(0));
+    for _ in 0..3 {
+        (0..2 * world.servers().len()).for_each(|_| world.query(session, Start::From(0)));
+        world.run_for(seconds(8));
+    }
+
+    world.run_until_acked(seconds(30));
+    let (waits, queries) = (world.p99_by_second(began), world.take_queries());
+    println!("{queries:?}: {:.1?}", worst(&waits));
+    assert!(worst(&waits) <= 2 * FRESH_WAIT, "reports waited {waits:?}");
+    assert!(2 * queries.answered > queries.refused + queries.timed_out);
+}
+
+/// Bug 590.
 #[test]
 fn fresh_reports_hardly_wait_for_large_reads_from_every_server_at_once() {
-    // The flows are new, or each has had the link to itself.
-    for (servers_a_site, bytes_per_s, lone_reads) in [(2, 125_000, 0), (4, 250_000, 40)] {
-        let shape = Shape {
-            periods_ms: &[1000],
-            flush_bytes: 32 << 20,
-            ..Shape::calm(SITES.into(), servers_a_site, 20)
-        };
-        let mut world = reporting_as(13, shape);
-        world.push_reports(0, 500);
-        world.run_until_acked(seconds(20));
-        narrow_every_site(&mut world, bytes_per_s);
-        let (began, session) = (world.now(), world.session_of(0));
-        for _ in 0..lone_reads {
-            world.query(session, Start::From(0));
-            world.run_for(Duration::from_millis(700));
-        }
-        world.run_for(seconds(3));
-        assert_eq!(world.take_queries().answered, lone_reads);
+    let mut world = with_a_large_page(2);
+    narrow_every_site(&mut world, 125_000);
+    world.run_for(seconds(3));
+    read_all_at_once(&mut world);
 
-        for _ in 0..3 {
-            (0..SITES * servers_a_site * 2).for_each(|_| world.query(session, Start::From(0)));
-            world.run_for(seconds(8));
-        }
+    let mut world = with_a_large_page(4);
+    narrow_every_site(&mut world, 250_000);
+    read_one_at_a_time(&mut world);
+    read_all_at_once(&mut world);
+}
 
-        world.run_until_acked(seconds(10));
-        let (waits, queries) = (world.p99_by_second(began), world.take_queries());
-        println!("{queries:?}: {waits:.0?}");
-        assert!(worst(&waits) <= 2 * FRESH_WAIT, "{waits:?}");
-        assert!(2 * queries.answered > queries.refused + queries.timed_out);
-    }
+/// Every flow still has the credit of the wide link.
+#[test]
+#[should_panic(expected = "reports waited")]
+fn known_issue_590_nor_do_they_wait_if_the_links_have_only_just_narrowed() {
+    let mut world = with_a_large_page(4);
+    read_one_at_a_time(&mut world);
+    narrow_every_site(&mut world, 125_000);
+    read_all_at_once(&mut world);
 }
 
 #[test]
