@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use directory::{ServerId, SiteId};
 
-use super::{peak::Peak, self_checks::SelfChecks};
+use super::{OUTAGE, peak::Peak, self_checks::SelfChecks};
 use crate::{
     messages::{DiskLag, LatencyProbe, Strain, Symptom},
     overload::congestion::MIN_LAG,
@@ -27,8 +27,6 @@ const FRESH_FOR: Duration = ms(250);
 const NO_QUEUE: Duration = ms(5);
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
 pub(super) const SERIOUS_LAG: Duration = ms(150);
-/// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
-pub(super) const OUTAGE: Duration = Duration::from_secs(1);
 /// A slow disk delays no commit at first, so there is time to be sure.
 const DISK_EVIDENCE_IS_SLOWER_BY: u32 = 5;
 

@@ -33,7 +33,7 @@ use directory::{GroupVersion, Layout, LogId, ServerId};
 
 use ejection::{Ejection, Standing};
 
-use link::{Link, OUTAGE, SERIOUS_LAG, Usual};
+use link::{Link, SERIOUS_LAG, Usual};
 use output::Output;
 use replication::{Replica, quorum::RecoveryState};
 use self_checks::SelfChecks;
@@ -50,6 +50,9 @@ use crate::{
     overload::congestion::{self, Congestion},
     rpc::Rpc,
 };
+
+/// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
+const OUTAGE: Duration = Duration::from_secs(1);
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{disk::DiskTimer, link::OUTAGE, rate::Rate, starvation::CpuTime, swamp::Swamp};
+use super::{OUTAGE, disk::DiskTimer, rate::Rate, starvation::CpuTime, swamp::Swamp};
 use crate::{context::Context, load::Load};
 
 /// A loop that uses this much of a core is late because of its load. A starved one uses little.
