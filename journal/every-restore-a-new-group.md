@@ -90,7 +90,7 @@ It is the same restore, from stopped disks, after which the new group's files ta
 It cannot also do what it did in 0.1.0, and turn *running* servers into the restored group. They would have to be handed the new group's secrets on the strength of their old keys, so a stolen or lost one could join it.
 Their disks would also have to boot and talk first, which is bug 343. So it says to stop them. `restore_in_place.py` follows each refusal through to a refused read of the lost span.
 
-A forgotten snapshot can still be started beside the new group. It cannot join or stop that, but it can serve vehicles that have yet to meet the new group, so the guide has its routes withdrawn.
+A forgotten snapshot can still be started beside the new group. It cannot join or stop that, but unless it has a store it can serve vehicles that have yet to meet the new group, so the guide has its routes withdrawn.
 
 The product's source hardly shrank. The commands lost about 1,900 lines and gained as many, most of them to read disks. Taking the servers' half out then saved 122 more, net, by `scripts/count-lines`. The guide went from 4,440 words to under 1,500.
 

@@ -35,6 +35,9 @@ All of them end in a deletion at the store, so that is where the guard is: **a d
 `archive set` has every server delete a probe's object, and then try to delete its earlier version. It takes a new store only if each found a version and was refused. `--unprotected` overrides that, and a new store needs the root key anyway.
 It asks the store by trying, since a bucket's policy, an object lock and each server's own key all bear on the answer.
 
+`restore` makes the same probe with the key that it is about to give every server, which may well be an operator's (bug 754). It refuses before it copies anything, and `--unprotected` lets a recovery go on at once.
+`upgrade --finalise` finishes first, and then fails until the store is protected or that flag is given.
+
 An erasure must still destroy. A purge whose key is refused now waits, with the group healthy, for the bucket's lifecycle rule. A purge begins by day 14, so a rule of 7 days ends it by day 23.
 `erase --now` asks the shard's leader which versions it waits for, and deletes those with the operator's own key. The leader names none unless every present object is sound, since a version may be the only copy of a missing one.
 
@@ -44,7 +47,8 @@ An erasure must still destroy. A purge whose key is refused now waits, with the 
 | A process outside the servers that holds the second key and deletes what is due | It would have to believe the servers' backups, which a stolen server can sign. The lifecycle rule is such a process, and believes nobody |
 | Object lock in compliance mode | `erase --now` could not destroy anything |
 | Have the root sign each erasure | Erasures are routine, so the root key would never be offline |
-| Refuse `upgrade --finalise` for a store that is unprotected | It would hold back every other fix. `archive set` of the present store warns |
+| Refuse `upgrade --finalise` for a store that is unprotected | It would hold back every other fix, and leave the store no safer |
+| Only warn in a restore, if the old group's mandate allowed that store | The restore's key need not be the old servers' |
 
 ## How it was checked
 
@@ -60,7 +64,7 @@ Against SeaweedFS, the probe refused a bucket without versioning, refused one wh
 - As a shard's leader, name false versions of that shard's objects to an `erase --now`. So that key must not be used while a theft is suspected.
 - Shorten retention again to the mandate's age, if it was raised without the root key. `retain` says so.
 - Give a site another region, so that its history goes to another of the operator's own stores.
-- Whatever else its key may do to the bucket, such as change the lifecycle rule. A probe of that would do the harm, so none is made. Nor is the probe repeated unless `archive set` is.
+- Whatever else its key may do to the bucket, such as change the lifecycle rule. A probe of that would do the harm, so none is made. Nor is the probe repeated unless one of those commands is.
 
 ## Other harms that only a warning guarded
 
@@ -84,5 +88,5 @@ The same review listed these. The test was whether an honest mistake could lose,
 | Reports are plain at rest, and seeds linger in logs | It takes a stolen disk, and the seeds need the group secret too. Encrypted Parquet could not be opened as a table. The disks' and the bucket's own encryption serve |
 | The router's network can be spoofed | It takes an attacker inside that network, and reports are sealed from end to end. The control port is on loopback by default |
 | A vehicle may write 18 GB a day | A full disk refuses reports and loses none. A lower default would hold back honest vehicles that report quickly |
-| A vehicle that has not met a restored group reports to an old one that is started again | It hears of the new key only from the new group |
+| A vehicle that has not met a restored group reports to an old one that is started again | It hears of the new key only from the new group. An old group that has a store [now stops itself](bug-753-the-old-group-came-back.md) |
 | Lying disks or servers, stolen keys, clones, a third lost disk | None within Raft |

@@ -164,6 +164,7 @@ paths:
           description: The reports.
           headers:
             Wrenfield-Perhaps-Incomplete: { description: A stream has this in the place of `perhaps_incomplete`., schema: { const: "true" } }
+            Wrenfield-Follows-Loss-Ms: { description: A stream has this in the place of `follows_loss_ms`., schema: { type: integer } }
           content:
             application/json:
               schema:
@@ -173,6 +174,7 @@ paths:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
                   end: { type: integer, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
+                  follows_loss_ms: &follows_loss { type: integer, description: "The end of a restore's lost span, if the read begins in the 30 days after that. If every clock at the restore was slow, some lost reports belong in the answer." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
                   erased: &erased { const: true, description: Present if some of the reports asked for have been erased. }
             application/x-ndjson:
@@ -255,6 +257,7 @@ paths:
                   history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
                   alarms: { type: integer, description: How many of the shard's vehicles say that it has lost reports. It is left out if none does. }
                   perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
+                  follows_loss_ms: *follows_loss
                   reports:
                     type: array
                     items:

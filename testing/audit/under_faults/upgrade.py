@@ -72,7 +72,7 @@ def installing(binary, share):
 
 def finalise(stage):
     with stage.enrolling:
-        stage.insist("upgrade", "--finalise")
+        stage.insist("upgrade", "--finalise", "--unprotected")
         stage.begin_commands()
 
 

@@ -25,7 +25,7 @@ class S3(http.server.BaseHTTPRequestHandler):
         elif self.command == "DELETE":
             objects.pop(key, None)
         elif not key:
-            prefix = urllib.parse.parse_qs(url.query)["prefix"][0]
+            prefix = urllib.parse.parse_qs(url.query).get("prefix", [""])[0]
             row = "<Contents><Key>{}</Key><Size>{}</Size><LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents>"
             body = "".join(row.format(k, len(v)) for k, v in list(objects.items()) if k.startswith(prefix))
             body = f"<ListBucketResult>{body}</ListBucketResult>".encode()

@@ -1,10 +1,10 @@
 """The command of 0.1.0 cannot restore today's servers in place, and must change nothing. On that release's own servers it is then
-interrupted. Today's must refuse those disks, and name a way on that gives back every report."""
+interrupted. Today's cures must ask before they change that group. Today's servers must refuse those disks, and name a way on that gives back every report."""
 
 import glob
 import subprocess as sp
 
-from group import verdict
+from group import is_refused, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet, wait_for
 
@@ -25,6 +25,9 @@ group.install(group.restorer)
 restore = sp.Popen(command)
 wait_for("the roll call", lambda: glob.glob(f"{group.lake}/group-*/roll-call"))
 restore.kill(), restore.wait()
+for cure in ["rekey", "--fresh"], ["recover"]:
+    if not is_refused(group.run(*cure, input=""), "has shut the group"):
+        verdict(True, f"{cure} asked nothing")
 group.stop()
 group.installed = {}
 for server in group.copied:

@@ -533,20 +533,29 @@ fn after_a_blackout_a_leader_that_alone_cannot_reach_the_store_hands_over() {
 
 #[test]
 fn snapshots_whose_store_is_down_serve_nobody_and_keep_the_later_backups() {
-    let mut world = archiving(15);
-    report_for(&mut world, seconds(10));
-    let copy = world.take_cold_copy();
-    report_for(&mut world, seconds(10));
-    revoke(&mut world);
-
-    world.inflict(Fault::Store(StoreFault::Down, seconds(50)));
-    world.return_to(&copy, false);
+    let on_snapshots = || {
+        let mut world = archiving(15);
+        report_for(&mut world, seconds(10));
+        world.take_cold_copy();
+        report_for(&mut world, seconds(10));
+        revoke(&mut world);
+        world.inflict(Fault::Store(StoreFault::Down, seconds(50)));
+        world.boot_on_the_last_copy(false);
+        world
+    };
+    let mut world = on_snapshots();
     for sign in [Rollback::Unchecked, Rollback::BehindBackup] {
         assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
     }
     let backup = world.backups().remove(&world.shard_of(REVOKED)).unwrap();
     let mut records = server::key_records_at(&backup.checkpoint);
     assert!(records.any(|it| it.session == world.session_of(REVOKED) && it.revoked));
+
+    // Vehicles that have been kept waiting cannot go through a restore here.
+    let mut world = on_snapshots();
+    world.run_until_snapshots_are_noticed();
+    world.restore_from_disks(&world.snapshots());
+    assert_goes_on(&mut world, &[REVOKED]);
 }
 
 #[test]

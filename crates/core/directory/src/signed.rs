@@ -64,6 +64,16 @@ impl Statement for Recovery {
     const KIND: &str = "recovery";
 }
 
+/// The root's word that a restore has founded this `group` in the place of the one that it is signed for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredAs {
+    pub group: u64,
+}
+
+impl Statement for RestoredAs {
+    const KIND: &str = "restored as";
+}
+
 impl Statement for UnsafeRecoveries {
     const KIND: &str = "unsafe recoveries";
 }

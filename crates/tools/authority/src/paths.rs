@@ -235,7 +235,7 @@ impl Paths {
     }
 
     /// A folder that has been moved to its machine is left out.
-    fn archive_credentials_files(&self, plan: &Plan, region: &Region) -> Vec<PathBuf> {
+    pub fn archive_credentials_files(&self, plan: &Plan, region: &Region) -> Vec<PathBuf> {
         plan.in_service()
             .filter(|(_, server)| plan.region_of(server) == Some(region))
             .map(|(id, _)| self.server_folder(id))

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use api::Identity;
 use directory::{
-    Credential, CredentialList, Directory, Layout, Mandate, PrefixClaim, PrefixClaims, Roots,
-    ServerId, Signed, Site, Statements,
+    Credential, CredentialList, Directory, Layout, Mandate, PrefixClaim, PrefixClaims, RestoredAs,
+    Roots, ServerId, Signed, Site, Statements,
 };
 use wire::{RootPublic, ShardId, SignedHandshakeKey};
 
@@ -96,6 +96,7 @@ impl OldAuthority {
         let mut plan = plan.unwrap_or(old);
         plan.servers.retain(|it| !it.retired && !it.unknown);
         plan.servers.iter_mut().for_each(|it| it.name = None);
+        plan.hear_any_anycast_address();
         let retired = plan
             .servers
             .iter()
@@ -190,6 +191,11 @@ impl OldAuthority {
         founding.archive.iter_mut().for_each(|it| it.epoch = epoch);
         draft.credentials = CredentialList::default();
         self.write(paths, draft)
+    }
+
+    /// The note that keeps the group `old` from serving again.
+    pub fn sign_restore(&self, old: u64, new: u64) -> Signed<RestoredAs> {
+        Signed::new(RestoredAs { group: new }, old, &self.root.for_handshakes())
     }
 
     fn copy(&self, paths: &Paths, files: &[fn(&Paths) -> PathBuf]) -> Result<(), Error> {

@@ -24,6 +24,14 @@ impl Plan {
             false => parse(&text).map_err(|problem| Error::invalid(file, problem)),
         }
     }
+
+    /// For a new group. A plan that does not say where vehicles send may be for an anycast address that it does not name,
+    /// as every plan of release 0.1.0 was.
+    pub fn hear_any_anycast_address(&mut self) {
+        if self.router.is_none() && self.anycast.is_empty() {
+            self.servers.iter_mut().for_each(hear_every_address);
+        }
+    }
 }
 
 /// TOML begins with a table or an assignment, and a list can do neither.
@@ -171,17 +179,15 @@ impl Reader {
         if self.plan.servers.is_empty() {
             return Err("it lists no server; `wrenfield init --help` shows a list".into());
         }
-        if self.plan.router.is_none() && self.plan.anycast.is_empty() {
-            self.plan.servers.iter_mut().for_each(hear_every_address);
-        }
+        self.plan.hear_any_anycast_address();
         Ok(self.plan)
     }
 }
 
-/// For a list that does not say where vehicles send. A server on loopback stays there, out of other machines' reach.
+/// A server on loopback stays there, out of other machines' reach. So does one with an address just for vehicles.
 fn hear_every_address(server: &mut ServerPlan) {
     let every = match server.listen.vehicles.ip() {
-        own if own.is_loopback() => return,
+        own if own.is_loopback() || own != server.listen.peers.ip() => return,
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
     };

@@ -72,16 +72,21 @@ fn a_late_message_from_a_dead_process_does_not_take_the_vote_from_the_live_one()
 
 #[test]
 fn a_known_copy_and_two_empty_disks_are_no_quorum() {
-    let mut bench = Bench::founded();
-    let (copy, _) = bench.machine(5);
-    assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
-    bench.start(1, SavedLog::default());
-    bench.start(2, SavedLog::default());
-    bench.start(5, copy);
-    bench.server(5).replica.note_is_a_copy();
-    bench.forget_leader(&[4]);
-    bench.elect(3, &ALL);
-    assert!(!bench.leads(3));
+    // One that nobody knows to be a copy is a third lost disk, and shows that nothing else stops the election.
+    for is_known in [true, false] {
+        let mut bench = Bench::founded();
+        let (copy, _) = bench.machine(5);
+        assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
+        bench.start(1, SavedLog::default());
+        bench.start(2, SavedLog::default());
+        bench.start(5, copy);
+        if is_known {
+            bench.server(5).replica.note_is_a_copy();
+        }
+        bench.forget_leader(&[4]);
+        bench.elect(3, &ALL);
+        assert_eq!(bench.leads(3), !is_known);
+    }
 }
 
 #[test]
@@ -117,6 +122,11 @@ fn a_replaced_machine_that_reboots_is_not_the_third_disk_of_a_quorum() {
     lose_three(&mut bench, frozen.log);
     assert!(!bench.leads(3), "it leads without an acknowledged entry");
     assert_eq!(bench.status(3).blank, [1, 2, 5].map(ServerId));
+
+    let mut never_replaced = Bench::founded();
+    let (old, _) = never_replaced.machine(5);
+    lose_three(&mut never_replaced, old);
+    assert!(never_replaced.leads(3), "something else stops the election");
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use archive::{Error, Store};
-use server::{Done, LogOutline, Traces};
+use server::{Done, Footprint, LogOutline, Traces};
 use wire::ShardId;
 
 use super::{PING_TIMEOUT, Work, connect, footprints::Folder, ranks, spawn};
 use crate::{
     ownership::{End, Move, Owners},
+    restore,
     shared::Shared,
 };
 
@@ -36,6 +37,16 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
     let mut look = |store: &Store| {
         let folder = Folder::read(store, &directory, shard)?;
         traces.footprints = folder.lacking_from(log, &Owners::read(store, &directory)?);
+        if let Some(new) = restore::note::read(store, &directory)? {
+            tracing::warn!(
+                "this group was restored as group {new:016x}, so it serves nobody. Delete {} from the store only if that \
+                 group has never run",
+                restore::note::path(group)
+            );
+            // The new group's log goes on from this one.
+            let index = u64::MAX;
+            traces.footprints.push(Footprint { index, ..log.end });
+        }
         if !traces.footprints.is_empty() {
             return Ok(None);
         } else if ranks::are_in_use(&directory) || !folder.has_any_of(log.end.history) {

@@ -21,6 +21,7 @@ use super::{
     Entries, HARD_STATE, Log, add_contents,
     files::{Files, Fuse},
     group_of, is_unreadable, log_of,
+    prefix::Prefix,
     synced::SyncedLengths,
 };
 use crate::{
@@ -119,6 +120,25 @@ impl Log {
             (_, Some(damage)) => Err(Failure::Log(damage)),
         };
         log.logs().map(read).collect()
+    }
+
+    /// Whether it has all that was synced. To the engine, a copy that was cut short has only a torn tail.
+    pub fn is_whole(folder: &Path) -> Result<bool, Failure> {
+        let Some(prefixes) = SyncedLengths::peek(folder)? else {
+            return Ok(false);
+        };
+        for (file, synced) in prefixes {
+            match Prefix::read(&file, synced.bytes, |_| Ok(())) {
+                Ok(found) if found == synced || synced.checksum.is_none() => {}
+                Err(error)
+                    if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+                {
+                    return Err(Failure::reading(&file)(error));
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     /// The engine forgives damage only in its newest file, so newer ones go until that is where it is.

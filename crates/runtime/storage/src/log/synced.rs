@@ -38,6 +38,8 @@ const BLOCK_BYTES: usize = 4096;
 
 const SECTOR_BYTES: usize = 512;
 
+const COPIES: [&str; 2] = ["synced.0", "synced.1"];
+
 /// Where the log ended when a record was written.
 #[derive(Serialize, Deserialize)]
 struct Stamp {
@@ -85,7 +87,7 @@ impl SyncedLengths {
                 (path, file),
             ))
         };
-        let mut found = [open("synced.0")?, open("synced.1")?];
+        let mut found = [open(COPIES[0])?, open(COPIES[1])?];
         sync_folder(folder)?;
         found.sort_by_key(|((_, record), _)| record.as_ref().map(|record| record.serial));
         let [((stamp, spare), older), ((_, record), newer)] = found;
@@ -102,6 +104,23 @@ impl SyncedLengths {
             recovering: Some(BTreeMap::new()),
             is_saved: true,
         })
+    }
+
+    /// What the later copy says was synced, without changing either. `None` if there is no sound copy.
+    pub fn peek(folder: &Path) -> Result<Option<Vec<(PathBuf, Prefix)>>, Failure> {
+        let mut records = Vec::<Record>::new();
+        for path in COPIES.map(|it| folder.join(it)) {
+            match host::fs::read(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                read => records.extend(unframe(
+                    &read.map_err(Failure::reading(&path))?,
+                    SECTOR_BYTES,
+                )),
+            }
+        }
+        let in_folder = |(name, prefix)| (folder.join(name), prefix);
+        let later = records.into_iter().max_by_key(|it| it.serial);
+        Ok(later.map(|it| it.files.into_iter().map(in_folder).collect()))
     }
 
     pub fn of(&self, file: &Path) -> u64 {

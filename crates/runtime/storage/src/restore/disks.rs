@@ -95,6 +95,9 @@ impl StoppedDisk {
         if self.record.is_none() && can_read(&directory)? {
             damaged.push(directory);
         }
+        if !Log::is_whole(&self.log_folder())? {
+            damaged.push(self.log_folder());
+        }
         for log in unusable {
             let folder = data_dir::replica_folder(&self.path, log);
             let files = list(&folder)?.into_iter();

@@ -1,6 +1,7 @@
 //! The parts of a restore that touch a store or a disk. [`server::restore`] decides the rest.
 
 mod disks;
+pub mod note;
 
 use std::{
     collections::BTreeMap,
@@ -114,6 +115,13 @@ pub fn salvage(
             }
         }
     }
+}
+
+/// Whether any server of a restored `group` has led a shard, as far as its store shows.
+pub fn has_run(store: &Store, group: u64) -> Result<bool, Error> {
+    store.ping(group, PING_TIMEOUT)?;
+    let footprints = store.folders_in(&format!("group-{group:016x}/footprints"))?;
+    Ok(!footprints.is_empty() || !backups::shards(store, group)?.is_empty())
 }
 
 /// So that no name is written twice.

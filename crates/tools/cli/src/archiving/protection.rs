@@ -3,7 +3,11 @@
 use std::net::IpAddr;
 
 use anyhow::ensure;
-use archive::Location;
+use archive::{Location, Store};
+use directory::{Archive, ServerId};
+
+use super::Probe;
+use crate::group::Group;
 
 #[derive(Default, clap::Args)]
 pub struct Risks {
@@ -21,6 +25,50 @@ pub struct Risks {
 }
 
 impl Risks {
+    /// For a restore. No server runs yet, but each will be given the key that `store` has.
+    pub fn check_from_here(&self, url: &str, store: &Store, group: u64) -> anyhow::Result<()> {
+        let location = url.parse()?;
+        self.check_endpoint(&location)?;
+        if self.unprotected {
+            return Ok(());
+        }
+        let path = storage::ownership::probe_path(group, rand::random(), ServerId(0));
+        let probe = || {
+            if let Location::S3 { .. } = location {
+                store.put(&path, b"probe")?;
+                store.delete(&path)?;
+            }
+            store.try_to_destroy(&path)
+        };
+        match probe() {
+            Ok(None) => Ok(()),
+            Ok(Some(why)) => self.check_deletions(url, why, true),
+            Err(error) => self.check_deletions(url, &unchecked(error), true),
+        }
+    }
+
+    /// For the stores that a group had before the root was asked about any.
+    pub fn check_present_stores(&self, group: &mut Group) -> anyhow::Result<()> {
+        let latest = group.latest_directory()?;
+        let stores = latest.archive.iter().flat_map(Archive::stores);
+        for (region, url) in stores.filter(|_| !self.unprotected) {
+            let (region, layout) = (&region, &latest.layout);
+            if !layout.regions_in_use().contains(&region) {
+                continue;
+            }
+            let tried = Probe {
+                region,
+                url,
+                layout,
+            }
+            .each_server(group, true);
+            if let Some(why) = tried.map_or_else(|it| Some(unchecked(it)), |it| it.unprotected) {
+                self.check_deletions(url, &why, true)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn check_endpoint(&self, location: &Location) -> anyhow::Result<()> {
         let is_loopback = |host: &str| {
             host == "localhost"
@@ -52,6 +100,10 @@ impl Risks {
         }
         Ok(())
     }
+}
+
+pub(super) fn unchecked(error: impl std::fmt::Display) -> String {
+    format!("its versions cannot be checked ({error})")
 }
 
 #[cfg(test)]

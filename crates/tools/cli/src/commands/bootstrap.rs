@@ -9,10 +9,12 @@ use std::{
 
 use anyhow::{bail, ensure};
 use api::{Client, InitialVoters, Refusal};
+use archive::Store;
 use authority::{Authority, Bootstrap as Record, Paths};
-use directory::{SPARE_REPLICAS, ServerId};
+use directory::{Archive, Directory, SPARE_REPLICAS, ServerId};
 
 use crate::{
+    consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
     text,
 };
@@ -30,12 +32,17 @@ pub struct Bootstrap {
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = super::seconds)]
     timeout: Duration,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
 impl Bootstrap {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (authority, group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
+        if authority.bootstrap()? == Record::NotBegun {
+            check_has_never_run(&authority, paths, &self.consent)?;
+        }
         let (began, mut said_at) = (Instant::now(), Instant::now());
         let mut progress = Progress::default();
         while let Some(awaited) = advance(&authority, &group, &mut progress)? {
@@ -52,6 +59,35 @@ impl Bootstrap {
         println!("bootstrapped the group; `wrenfield status` shows it electing its leaders");
         Ok(())
     }
+}
+
+/// A copy of the folder from before the bootstrap has no record of it. A restored group is founded with its stores, and
+/// would write over what it left there in its first life.
+fn check_has_never_run(
+    authority: &Authority,
+    paths: &Paths,
+    consent: &Consent,
+) -> anyhow::Result<()> {
+    let Directory { group, archive, .. } = authority.directory();
+    for (region, url) in archive.iter().flat_map(Archive::stores) {
+        let mut keys = paths
+            .archive_credentials_files(authority.plan(), &region)
+            .into_iter();
+        let has_run = Store::new(url, &keys.find(|it| it.exists()).unwrap_or_default())
+            .and_then(|store| storage::restore::has_run(&store, *group));
+        match has_run {
+            Ok(false) => {}
+            Ok(true) => bail!(
+                "{url} shows that this group has run before, so this folder is a copy from before its bootstrap. Nothing was \
+                 changed. If its disks are lost, stop these servers, and run `wrenfield restore --from` that store"
+            ),
+            Err(error) => consent.ask(&format!(
+                "{url} cannot be asked from here whether this group has run before: {error}. If it has, this would lose \
+                 its reports and undo its revocations."
+            ))?,
+        }
+    }
+    Ok(())
 }
 
 /// What servers have said in earlier rounds. Among hundreds, some are slow in every one.

@@ -46,7 +46,8 @@ impl Init {
             print!("{EXAMPLE}");
             return Ok(());
         };
-        let plan = Plan::load(&plan)?;
+        let mut plan = Plan::load(&plan)?;
+        plan.hear_any_anycast_address();
         let authority = Authority::found(paths.dir(), &plan)?;
 
         let dir = paths.dir().display();

@@ -8,6 +8,7 @@ use authority::{Authority, Paths};
 use directory::{Finalisation, GroupVersion, Mandate};
 
 use crate::{
+    archiving::Risks,
     group::{Group, Target},
     mandate,
     overview::{Overview, upgrade_steps},
@@ -30,6 +31,10 @@ pub struct Upgrade {
     // way back. Turn it on once every server has run this release for as long as you like. See journal/rolling-upgrades.md.
     #[arg(long, alias = "finalize")]
     finalise: bool,
+    /// With --finalise: accept the archive's store though a server's key could delete its objects for good
+    // As for `archive set`, which says why it is off. See journal/guarding-the-archive.md.
+    #[arg(long, env = "WRENFIELD_UNPROTECTED_STORE", value_parser = clap::builder::BoolishValueParser::new())]
+    unprotected: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -46,6 +51,15 @@ impl Upgrade {
             "the upgrade is finalised, but any admin can still move the archive or shorten retention; run \
              `wrenfield upgrade --finalise` again"
         );
+        // It comes last, since the store is no safer while the upgrade waits.
+        if self.finalise {
+            let risks = Risks {
+                unprotected: self.unprotected,
+                ..Risks::default()
+            };
+            (risks.check_present_stores(&mut group))
+                .context("the upgrade is finalised, but the archive is at risk")?;
+        }
         println!("{}", describe(&upgrade));
         Ok(())
     }

@@ -187,7 +187,8 @@ impl Overview {
         };
         format!(
             "{sign}, so nothing is served: {logs}. To go on would lose reports in silence, and accept vehicles that were revoked. \
-             Go back to the latest disks if you have them. Otherwise stop the servers, and give their disks to `wrenfield restore --disk`."
+             Go back to the latest disks if you have them. Otherwise stop the servers, and give their disks to `wrenfield restore --disk`. \
+             If the group has been restored already, only stop them, and withdraw their routes."
         )
     }
 

@@ -272,6 +272,8 @@ fn after_a_fresh_rekey_no_restore_believes_a_backup_under_a_stolen_servers_key()
     group.run(&from_the_archive(&group, "backup", "lake"));
     let shard = van.vehicle.session().prefix().root();
     let [forged, genuine] = ["stolen", "lake"].map(|it| format!("{}/{shard}", backups(it)));
+    // That restore is abandoned.
+    fs::remove_file(group.path(format!("lake/group-{id:016x}/restored"))).unwrap();
     group.resume("--vehicles 0");
     group.return_to_cold_copy();
     group.copy(&forged, &genuine);

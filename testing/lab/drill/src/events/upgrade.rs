@@ -30,7 +30,9 @@ impl Stage<'_> {
     }
 
     pub(super) fn finalise(&self, run: usize, at: Duration) -> anyhow::Result<()> {
-        if self.clock.sleep_until(at) && self.insist_on(&["upgrade", "--finalise"])? {
+        if self.clock.sleep_until(at)
+            && self.insist_on(&["upgrade", "--finalise", "--unprotected"])?
+        {
             self.logbook
                 .changed(run, "the upgrade was finalised".to_owned());
         }

@@ -4,7 +4,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::Path,
-    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, ensure};
@@ -59,6 +58,15 @@ pub(super) fn run(
     if args.plan.is_none() {
         plan.place_like(&record.layout);
     }
+    let old_plan = Paths::new(old_dir).read_plan()?;
+    for source in stores.values() {
+        let planned =
+            (plan.servers.iter().chain(&old_plan.servers)).filter_map(|it| it.data_dir.as_ref());
+        let disks = planned.filter(|it| it.is_absolute()).chain(&args.disk);
+        super::stores::check_is_outside(source, disks.cloned())?;
+        args.risks
+            .check_from_here(&source.url, &source.store, old_id)?;
+    }
     let mut draft = old.draft(&old_group(&record), plan, args.stolen)?;
     args.settle(&draft.foreign)?;
     take_settings(&mut draft.founding, &record, &stores);
@@ -87,10 +95,11 @@ pub(super) fn run(
     let mut unknown = BTreeSet::from_iter(restore::roots_without_backup(survey.backups()));
     unknown.extend((added.keys()).filter(|id| foreseen.get(id).is_some_and(|it| !it.has_backup)));
     if !args.rehearse && !args.despite_running {
-        check_has_stopped(old_id, old_dir, from)?;
+        let groups = from.iter().map(|it| (old_id, it));
+        check_has_stopped(old_dir, groups.chain(survey.later.iter().copied()))?;
     }
     args.consent
-        .ask(&describe_loss(&foreseen, &unknown, &record))?;
+        .ask(&describe_loss(&foreseen, &unknown, &survey))?;
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let new_id = draft.founding.group;
@@ -129,9 +138,15 @@ pub(super) fn run(
     if paths.authority().exists() {
         fs::remove_dir_all(paths.authority()).context("cannot clear what an earlier run left")?;
     }
+    let servers = draft.plan.members_in_service()?;
     if args.rehearse {
         old.rehearse(paths, draft)?;
     } else {
+        for Source { url, store, .. } in from {
+            let left =
+                storage::restore::note::leave(store, old_id, &old.sign_restore(old_id, new_id));
+            left.with_context(|| format!("cannot write to {url}; run this again"))?;
+        }
         old.found(paths, draft)?;
     }
     fs::remove_file(paths.dir().join(UNFINISHED_FILE))?;
@@ -139,33 +154,7 @@ pub(super) fn run(
     let dir = if args.in_place { old_dir } else { paths.dir() }.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
-    // No source shows that the age was not raised after it, and what expires cannot be had back.
-    if let Some(retention) = record.retention {
-        println!(
-            "retention is now off, in case it had been raised; `wrenfield retain {}s` sets it as it was last known to be",
-            retention.age_s
-        );
-    }
-    println!(
-        "Start each server from its folder in {dir}/servers, and run `wrenfield --dir {dir} bootstrap`."
-    );
-    if args.rehearse {
-        println!(
-            "It has a root of its own, so no real vehicle trusts it; enrol some to try it. When the rehearsal is over, \
-             delete group-{new_id:016x}/ from the store. Until then the running group cannot finish an erasure."
-        );
-        return Ok(());
-    }
-    println!(
-        "Withdraw the old group's routes, and never use the root key on it again. Once the new one answers queries, wipe the old \
-         disks and delete group-{old_id:016x}/ from the store, since no retention or erasure reaches those."
-    );
-    let since = humantime::format_rfc3339_millis(UNIX_EPOCH + restored_at.since(WallTime(0)));
-    println!(
-        "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \
-         that had caught up should go on from {since}, as with `wrenfield feed --since {since} --skip-lost`. The span that \
-         may be lost runs on until the new servers begin, so it needs the flag until it has a cursor in each shard."
-    );
+    super::next_steps::print(args, (&dir, new_id), &record, &servers, restored_at);
     Ok(())
 }
 
@@ -254,13 +243,23 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
 fn describe_loss(
     shards: &BTreeMap<ShardId, RestoredShard>,
     unknown: &BTreeSet<ShardId>,
-    record: &GroupRecord,
+    Survey {
+        record,
+        lost_stores,
+        ..
+    }: &Survey,
 ) -> String {
     let mut loss = format!(
         "{}\nThe new group would lack each shard's later reports, and any revocation, replaced key or erasure from after \
          the date of its vehicles.",
         table(shards)
     );
+    if !lost_stores.is_empty() {
+        loss += &format!(
+            "\nIt would also lack the OLDER reports that only {} had.",
+            text::list(lost_stores)
+        );
+    }
     if !unknown.is_empty() {
         let stores = record.archive.iter().flat_map(Archive::stores);
         loss += &format!(

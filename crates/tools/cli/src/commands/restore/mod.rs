@@ -5,6 +5,8 @@
 mod clock;
 mod founding;
 mod in_place;
+mod later;
+mod next_steps;
 mod revoked;
 mod running;
 mod stores;
@@ -27,7 +29,7 @@ use directory::Region;
 use wire::ShardId;
 
 use self::stores::Source;
-use crate::consent::Consent;
+use crate::{archiving::Risks, consent::Consent};
 
 /// Each waits on the store, which does the work.
 const TASKS_AT_ONCE: usize = 32;
@@ -97,6 +99,12 @@ pub struct Restore {
     // journal/every-restore-a-new-group.md.
     #[arg(long, conflicts_with = "rehearse")]
     despite_running: bool,
+    /// Restore this group even though a later one has run in its place
+    // It goes back behind a restore that was a mistake. The gain was not measured. Off by default, since a repeated command
+    // would give up the later group's reports and revocations. Turn it on when that group has nothing worth keeping. See
+    // journal/bug-752-a-restore-went-back-behind-a-later-group.md.
+    #[arg(long, conflicts_with = "rehearse")]
+    abandon_later_group: bool,
     /// Believe backups from before the last `rekey --fresh` or `recover`, which a server that was stolen before then could
     /// have forged
     // It restores a shard whose only backup is from before a cure. The gain was not measured. Off by default, since a
@@ -122,6 +130,8 @@ pub struct Restore {
     // See journal/bug-246-restore-believed-the-operators-clock.md.
     #[arg(long)]
     trust_clock: bool,
+    #[command(flatten)]
+    risks: Risks,
     #[command(flatten)]
     consent: Consent,
 }

@@ -9,37 +9,36 @@ use storage::ownership::{ROLL_CALL_LASTS, RollCall};
 use super::stores::Source;
 use crate::{group::Target, survey, text};
 
-/// Fails if any server of `group` answers at its API, or in a store. Silence proves nothing, and need not.
-pub(super) fn check_has_stopped(
-    group: u64,
+/// Fails if any server of the folder's group answers at its API, or any of a group in `stores` answers in its store.
+/// Silence proves nothing, and need not.
+pub(super) fn check_has_stopped<'a>(
     old_dir: &Path,
-    sources: &[Source],
+    stores: impl Iterator<Item = (u64, &'a Source)>,
 ) -> anyhow::Result<()> {
     let (paths, mut running) = (Paths::new(old_dir), BTreeSet::new());
     let (history, token) = (rand::random(), rand::random());
-    let call = RollCall {
-        group,
-        history,
-        token,
-    };
+    let calls = Vec::from_iter(stores.map(|(group, it)| {
+        (
+            RollCall {
+                group,
+                history,
+                token,
+            },
+            it,
+        )
+    }));
     let cannot = |it: &Source| format!("cannot call the roll in {}", it.url);
-    for source in sources {
+    for (call, source) in &calls {
         call.begin(&source.store).with_context(|| cannot(source))?;
     }
     if let Ok(servers) = Target::default().connect(&paths) {
         let members = paths.read_plan()?.members_in_service()?;
-        let answers = survey::ask_each(&servers, &members, api::Client::directory);
-        running.extend(
-            answers
-                .into_iter()
-                .filter(|(_, it)| it.group == group)
-                .map(|it| it.0),
-        );
+        running.extend(survey::ask_each(&servers, &members, api::Client::directory).into_keys());
     }
-    if running.is_empty() && !sources.is_empty() {
+    if running.is_empty() && !calls.is_empty() {
         thread::sleep(ROLL_CALL_LASTS);
     }
-    for source in sources {
+    for (call, source) in &calls {
         running.extend(
             call.answered(&source.store)
                 .with_context(|| cannot(source))?,

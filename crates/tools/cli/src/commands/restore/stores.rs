@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use archive::Store;
+use authority::OldAuthority;
 use server::Backup;
 use storage::{
     backups,
@@ -15,7 +16,7 @@ use storage::{
 };
 use wire::ShardId;
 
-use super::for_each;
+use super::{for_each, survey::old_group};
 use crate::text;
 
 /// One region's store.
@@ -50,6 +51,50 @@ impl Source {
             )
         })
     }
+}
+
+/// A backup of each group there that has this root key.
+pub(super) fn groups_of_the_root(
+    old: &OldAuthority,
+    Source { url, store, .. }: &Source,
+) -> anyhow::Result<Vec<Backup>> {
+    let mut found = Vec::new();
+    for group in backups::groups(store).with_context(|| url.clone())? {
+        // Another group's backup may be of a version that we cannot read.
+        let readable = (backups::latest(store, group)?.into_keys())
+            .find_map(|shard| backups::read(store, group, shard).ok()?);
+        found.extend(readable.filter(|it| old.is_of(&old_group(&it.group))));
+    }
+    Ok(found)
+}
+
+/// For a store that was given as --to.
+pub(super) fn check_is_new(Source { url, store, .. }: &Source, group: u64) -> anyhow::Result<()> {
+    ensure!(
+        (backups::latest(store, group).with_context(|| url.clone())?).is_empty(),
+        "{url} has backups of the old group, which may have later revocations and erasures than the disks. Give it as --from"
+    );
+    Ok(())
+}
+
+/// The old disks are to be wiped, and a new server's may be at any time.
+pub(super) fn check_is_outside(
+    source: &Source,
+    disks: impl Iterator<Item = PathBuf>,
+) -> anyhow::Result<()> {
+    let Ok(archive::Location::Folder(folder)) = source.url.parse() else {
+        return Ok(());
+    };
+    let folder = folder.canonicalize().unwrap_or(folder);
+    for disk in disks.filter_map(|it| it.canonicalize().ok()) {
+        ensure!(
+            !folder.starts_with(&disk),
+            "{} is in the data directory {}, so to wipe that would destroy all history. Give the new group a store elsewhere",
+            source.url,
+            disk.display()
+        );
+    }
+    Ok(())
 }
 
 /// Each shard's latest backup, and the source that has it.

@@ -14,12 +14,12 @@ use server::{
     Backup, GroupRecord,
     restore::{self, Refill},
 };
-use storage::{OpenError, backups, restore::StoppedDisk};
+use storage::{OpenError, restore::StoppedDisk};
 use wire::ShardId;
 
 use super::{
     Restore, date, for_each,
-    stores::{Source, read_backups},
+    stores::{Source, check_is_new, groups_of_the_root, read_backups},
     tags::Tags,
 };
 use crate::text;
@@ -34,6 +34,10 @@ pub(super) struct Survey<'a> {
     /// The shards that a store has a backup of.
     pub backed_up: BTreeSet<ShardId>,
     pub tags: Tags,
+    /// The groups that have run since, and are to be abandoned, each with a store of its own.
+    pub later: Vec<(u64, &'a Source)>,
+    /// The group's stores that it goes on without.
+    pub lost_stores: Vec<String>,
 }
 
 /// What one shard goes on from.
@@ -66,6 +70,12 @@ impl<'a> Survey<'a> {
                 old_dir.display()
             );
         }
+
+        let new = || new_stores.iter().map(|it| &it.1);
+        let later =
+            super::later::check(args, (old, old_dir), &record, sources.iter().chain(new()))?;
+        (new().filter(|new| sources.iter().all(|it| it.url != new.url)))
+            .try_for_each(|it| check_is_new(it, group))?;
 
         let mut tags = Tags {
             group,
@@ -133,7 +143,7 @@ impl<'a> Survey<'a> {
         let forgotten = Vec::from_iter(
             forgotten
                 .filter(|it| in_use.contains(&&it.0))
-                .map(|it| it.1.escape_debug()),
+                .map(|it| it.1.escape_debug().to_string()),
         );
         ensure!(
             forgotten.is_empty() || disks.is_empty() || args.store_is_lost,
@@ -179,6 +189,8 @@ impl<'a> Survey<'a> {
             stores,
             disks,
             tags,
+            later,
+            lost_stores: forgotten,
         })
     }
 
@@ -280,17 +292,12 @@ fn choose_group(
     let group = match args.group {
         Some(group) => group,
         None => {
-            for Source { url, store, .. } in sources {
-                for group in backups::groups(store).with_context(|| url.clone())? {
-                    // Another group's backup may be of a version that we cannot read.
-                    let mut readable = (backups::latest(store, group)?.into_keys())
-                        .filter_map(|shard| backups::read(store, group, shard).ok()?);
-                    if let Some(backup) = readable
-                        .next()
-                        .filter(|it| old.is_of(&old_group(&it.group)))
-                    {
-                        found.insert(group, format!("backed up at {}", date(backup.date)));
-                    }
+            for source in sources {
+                for backup in groups_of_the_root(old, source)? {
+                    found.insert(
+                        backup.group.id,
+                        format!("backed up at {}", date(backup.date)),
+                    );
                 }
             }
             match Vec::from_iter(found.keys())[..] {
