@@ -1,6 +1,6 @@
 # Bug 702: small pieces were repaired slowly
 
-Status: fixed. Found by a sweep of new storms: seed 400041, which replays at commit 0ca9cfe3.
+Status: fixed. Found by a sweep of new storms: seed 400041, which replays at commit 0ca9cfe3. Seed 410058 at 3ae44d34 is another case.
 
 After two servers returned on old disks, the group was not whole within the storm's 90 s. No report was lost. Server 20 made two pieces a second, and the median piece had 322 bytes.
 

@@ -246,7 +246,6 @@ fn a_running_server_finds_a_flipped_bit_in_its_log() {
     assert_heals(&mut world);
 }
 
-/// Three servers that gave up their logs for it would stop their shards for good.
 /// After a blackout, its shards can elect nobody without it.
 #[test]
 fn a_server_that_finds_damage_in_its_log_mends_it_at_once() {
@@ -264,6 +263,7 @@ fn a_server_that_finds_damage_in_its_log_mends_it_at_once() {
     assert_heals(&mut world);
 }
 
+/// Three servers that gave up their logs for it would stop their shards for good.
 #[test]
 fn a_disk_that_refuses_writes_for_a_while_costs_no_log() {
     let in_each_file = |calls| [".raftlog", ".rewrite", "synced"].map(|paths| (calls, paths));
