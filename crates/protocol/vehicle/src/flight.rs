@@ -314,6 +314,7 @@ impl Flight {
         }
         let packet = &answered.packet;
         if let Outcome::Saved { .. } = outcome {
+            self.crowding.on_saved();
             let took = now.saturating_sub(packet.sent_at);
             if self.window.on_saved(packet.plain_bytes, packet.load, took) {
                 self.twins_left = self.twins_left.saturating_sub(TWINS_ENDED_BY_A_QUEUE);

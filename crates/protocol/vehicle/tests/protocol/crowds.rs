@@ -56,3 +56,28 @@ fn a_poor_radio_is_seldom_taken_for_a_crowd() {
         assert!(wait < secs(1), "{wait:?} at a loss of {loss}");
     }
 }
+
+/// While a shard is down, some servers say Busy and others say nothing.
+#[test]
+fn one_outage_is_not_taken_for_a_crowd_though_refusals_break_its_silence() {
+    for seed in 0..20 {
+        let mut world = World::connected(seed, HOUR);
+        let before = world.group.session.position.next;
+        world.group.busy_ms = Some(150);
+        world.push(100);
+        for _ in 0..4 {
+            world.link.loss = 0.0;
+            world.events.clear();
+            while world.events.is_empty() {
+                world.run_for(ms(10));
+            }
+            world.link.loss = 1.0;
+            world.run_for(ms(2500));
+        }
+
+        (world.link.loss, world.group.busy_ms) = (0.0, None);
+        world.run_for(ms(2500));
+
+        assert_eq!(world.group.session.position.next, before + 1, "seed {seed}");
+    }
+}

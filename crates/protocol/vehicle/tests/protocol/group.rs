@@ -65,7 +65,7 @@ pub struct Session {
     /// For each of those, when it was made in seconds, and how far back a newer one is.
     pub made: Vec<(f64, u32)>,
     pub revoked: bool,
-    position: Position,
+    pub position: Position,
     generation: Generation,
     opened_at: u64,
 }
