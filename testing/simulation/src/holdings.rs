@@ -14,7 +14,7 @@ use directory::{
     Bucket, Description, DiskUsage, LogId, Piece, PieceId, Pieces, SegmentId, ServerId,
 };
 use segments::{CheckedPiece, FIRST_KEY, Part};
-use server::{Checkpoint, LogStatus};
+use server::LogStatus;
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +36,9 @@ pub(crate) struct Decoded {
 #[derive(Default)]
 pub(crate) struct Decoder {
     seen: RefCell<BTreeMap<(ShardId, PieceId), Versions>>,
+    /// The reports of each entry, and the index of each checkpoint, likewise. Every deletion has them all looked at again.
+    entries: RefCell<BTreeMap<u64, Vec<(SessionId, u64)>>>,
+    checkpoints: RefCell<BTreeMap<u64, Option<u64>>>,
     /// A false checkpoint can give a session a false hash. Its vehicle then saves what it holds again, under later numbers.
     pub allows_renumbering: bool,
 }
@@ -58,6 +61,18 @@ impl Decoder {
                 .map(Rc::new)
             })
             .clone()
+    }
+
+    fn reports_in(&self, entry: &Bytes) -> Vec<(SessionId, u64)> {
+        let decode = || Vec::from_iter(reports_in(entry).iter().map(|it| (it.0, it.1)));
+        let mut seen = self.entries.borrow_mut();
+        seen.entry(xxh3_64(entry)).or_insert_with(decode).clone()
+    }
+
+    fn index_of(&self, checkpoint: &[u8]) -> Option<u64> {
+        let decode = || Some(storage::checkpoint_in(checkpoint)?.at.index);
+        let mut seen = self.checkpoints.borrow_mut();
+        *seen.entry(xxh3_64(checkpoint)).or_insert_with(decode)
     }
 
     /// What a damaged object held when it was sent, if a part with the fingerprint in its name has been seen intact.
@@ -148,12 +163,12 @@ impl Image {
             .collect()
     }
 
-    fn checkpoint(&self, log: LogId) -> Option<Checkpoint> {
+    fn checkpoint(&self, log: LogId) -> Option<&[u8]> {
         let inode = self
             .tree
             .find(&format!("{}/checkpoint", folder_of(log)))
             .ok()?;
-        storage::checkpoint_in(self.tree.file(inode)?.readable()?)
+        self.tree.file(inode)?.readable()
     }
 
     fn piece(&self, decoder: &Decoder, shard: ShardId, id: PieceId) -> Option<Rc<Decoded>> {
@@ -198,7 +213,12 @@ impl Image {
     }
 
     /// The reports in a shard's log, after some index.
-    fn logged(&self, shard: ShardId, after: u64) -> impl Iterator<Item = (SessionId, u64, Bytes)> {
+    fn logged(
+        &self,
+        decoder: &Decoder,
+        shard: ShardId,
+        after: u64,
+    ) -> impl Iterator<Item = (SessionId, u64)> {
         let log = self
             .written
             .logs
@@ -210,7 +230,7 @@ impl Image {
             .filter(move |entry| entry.index > after);
         entries
             .filter_map(replication::proposal_in)
-            .flat_map(reports_in)
+            .flat_map(|entry| decoder.reports_in(entry))
     }
 }
 
@@ -240,14 +260,15 @@ impl Holdings {
         let pieces = Vec::from_iter(pieces.chain(image.spares(decoder, shard)));
         let base = image
             .checkpoint(LogId::Shard(shard))
-            .map_or(0, |checkpoint| checkpoint.at.index);
+            .and_then(|it| decoder.index_of(it))
+            .unwrap_or(0);
         let in_parts = pieces
             .iter()
             .flat_map(|(_, piece)| piece.seqs.iter().map(|(id, seqs)| (*id, seqs.clone())));
         for (session, seqs) in in_parts.chain(
             image
-                .logged(shard, base)
-                .map(|(id, seq, _)| (id, seq..seq + 1)),
+                .logged(decoder, shard, base)
+                .map(|(id, seq)| (id, seq..seq + 1)),
         ) {
             let runs = self.runs.entry(session).or_default();
             match runs.last_mut().filter(|last| last.end == seqs.start) {
@@ -438,7 +459,8 @@ impl World {
             let parts = image
                 .piece_ids(shard)
                 .filter_map(|id| image.piece(&self.decoder, shard, id));
-            parts.map(|part| part.reports).sum::<usize>() + image.logged(shard, 0).count()
+            parts.map(|part| part.reports).sum::<usize>()
+                + image.logged(&self.decoder, shard, 0).count()
         };
         let on_disk = |image: &Image| {
             image
@@ -466,7 +488,7 @@ impl World {
     pub fn flushes_of(&self, vehicle: usize) -> u64 {
         let shard = LogId::Shard(self.session_of(vehicle).prefix().root());
         self.image_of(self.initial_voters_of(vehicle)[0], |it| {
-            it.checkpoint(shard)
+            storage::checkpoint_in(it.checkpoint(shard)?)
         })
         .map_or(0, |it| it.flushes)
     }
@@ -609,7 +631,9 @@ impl World {
                 Vec::from_iter(image.piece_ids(shard).map(segments::file_name)),
             );
             let (at, log) = (
-                image.checkpoint(log).map(|it| it.at.index),
+                image
+                    .checkpoint(log)
+                    .and_then(|it| self.decoder.index_of(it)),
                 image.written.logs.get(&log),
             );
             self.trace(format_args!(
