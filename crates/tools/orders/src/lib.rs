@@ -16,6 +16,7 @@ mod roll_call;
 mod sources;
 mod survey;
 pub mod text;
+mod wishes;
 
 pub use anyhow::Result;
 pub use roll_call::RollCall;

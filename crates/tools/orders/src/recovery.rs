@@ -11,28 +11,12 @@ use directory::{
 use keys::SeriesSecret;
 use wire::ShardId;
 
+pub use crate::wishes::Wishes;
 use crate::{
-    Folder, RollCall, Roster, Servers, Verified, belief, histories::Histories, survey::stopped_by,
-    text,
+    Folder, RollCall, Servers, Verified, belief, histories::Histories, survey::stopped_by, text,
 };
 
-/// What the operator has said. `wrenfield recover --help` explains each.
-#[derive(Clone, Default)]
-pub struct Wishes {
-    pub stolen: BTreeSet<ServerId>,
-    pub reinstate: Option<BTreeSet<ServerId>>,
-    /// Provisioners' records, which the operator vouches for.
-    pub plans: Vec<Roster>,
-    pub vouch: Option<String>,
-    pub abandon: Vec<ShardId>,
-    pub unblock_names: bool,
-}
-
 impl Wishes {
-    pub fn reinstated(&self) -> BTreeSet<ServerId> {
-        &self.reinstate.clone().unwrap_or_default() - &self.stolen
-    }
-
     /// What to ask before the stolen servers are put on record, since `remove` would refuse a third of a log's servers.
     /// A thief's lies can add or spare a question, and no more.
     pub fn harm(&self, folder: &impl Folder, group: &impl Servers) -> Result<Option<String>> {

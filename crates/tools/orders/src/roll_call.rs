@@ -11,7 +11,7 @@ use directory::{
     ServerId, Site,
 };
 
-use crate::{Folder, Roster, Servers, histories::Histories, recovery::Wishes, text};
+use crate::{Folder, Roster, Servers, histories::Histories, text, wishes::Wishes};
 
 pub struct RollCall {
     /// The founding placements, with every server that has been found, and every removal.

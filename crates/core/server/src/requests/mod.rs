@@ -8,6 +8,7 @@
 mod mail;
 mod plan;
 mod registration;
+mod serving;
 mod trail;
 mod witnesses;
 

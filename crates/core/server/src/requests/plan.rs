@@ -6,7 +6,10 @@ use directory::{Directory, GroupVersion, Invalid, Layout, LogId, Phase, UnsafeRe
 use keys::SeriesSecret;
 use wire::{Prefix, SessionId, ShardId};
 
-use super::registration::{check_among, shards_of_namesakes};
+use super::{
+    registration::{check_among, shards_of_namesakes},
+    serving::serving,
+};
 use crate::{
     Cursor, Query, Refusal, Request, VehicleCursor,
     context::{Gossip, Redirects},
@@ -421,13 +424,6 @@ fn plan_as_listed(
             to_control(Change::UnsafeRecovery(servers))
         }
     }
-}
-
-/// Leaves out those that have been given up, until they have begun again.
-pub(super) fn serving(layout: &Layout, shards: impl Iterator<Item = ShardId>) -> BTreeSet<LogId> {
-    let logs = shards.map(LogId::Shard);
-    logs.filter(|log| !layout.is_yet_to_begin_again(*log))
-        .collect()
 }
 
 /// Those of a closed shard's `children` that `call` concerns. A shard refuses a session that is not its own, so

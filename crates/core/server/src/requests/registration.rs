@@ -17,7 +17,7 @@ use std::{
 use directory::{GroupVersion, Layout, LogId};
 use wire::{Prefix, SessionId, ShardId};
 
-use super::{plan::serving, trail::Step};
+use super::{serving::serving, trail::Step};
 use crate::{
     Answer, Name, Refusal, Request,
     messages::{Call, Enrolment, RegistrationStep, Reservation},

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use directory::{ServerId, SiteId};
 
-use super::{OUTAGE, peak::Peak, self_checks::SelfChecks};
+use super::{OUTAGE, median::median, peak::Peak, self_checks::SelfChecks};
 use crate::{
     messages::{DiskLag, LatencyProbe, Strain, Symptom},
     overload::congestion::MIN_LAG,
@@ -102,12 +102,6 @@ impl Usual {
             worst_lag: usual(|link| link.worst.get()),
         })
     }
-}
-
-pub(super) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    values.get(values.len() / 2).copied()
 }
 
 impl Link {

@@ -19,6 +19,7 @@
 mod disk;
 mod ejection;
 mod link;
+mod median;
 mod output;
 mod peak;
 mod rate;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::link::median;
+use super::median::median;
 use crate::messages::Strain;
 
 /// How many ticks are judged together. A stall of any length spoils only one such window.
