@@ -29,6 +29,9 @@ Storage is blocking code on about twenty threads, and `raft-engine` is somebody 
 The engine was the risk. It keeps a cache and some counters in thread-locals, and has locks that know nothing of coroutines. So recovery and each purge run on a
 real thread, while the simulation stands still. That thread's clock is stopped, and it panics if it would wait. The price is that a purge takes no time.
 
+**A few seeds do not replay exactly.** Just after `a1e5f5fe`, seeds 41 to 50 each gave one count of frames in three runs, but seed 40 gave two counts, in five and four of nine runs. Its traces part just after a wipe rewrites the log.
+The engine keeps its logs in 128 hash maps, and rewrites them in those maps' order, which is random if two logs share a map. That would explain it, but is not confirmed. So a failing seed that passes on a rerun has not been cleared.
+
 A storm costs 2.7 s of a core (810 s for 300, on a busy machine), against 0.3 s when the simulation was new and its storms were shorter. The profile is flat. Its largest item, at 13%, is
 making a Zstandard context for every page that is read.
 
