@@ -31,7 +31,7 @@ impl Authority {
         })
     }
 
-    /// Keeps `more`, which must have been [verified](Self::verified), among the records here.
+    /// Keeps `more`, which must have been [verified](orders::Folder::verified), among the records here.
     pub fn note_credentials(&self, more: &CredentialList) -> Result<(), Error> {
         let _lock = self.lock()?;
         self.save_credentials(more)

@@ -22,7 +22,7 @@ pub struct LostPrefix {
 }
 
 impl Authority {
-    /// Notes the confirmed claims among those that [`Self::verified`] has passed, and forgets any that they show to be
+    /// Notes the confirmed claims among those that [`orders::Folder::verified`] has passed, and forgets any that they show to be
     /// of a lost history.
     pub fn note_prefixes(&mut self, claims: &PrefixClaims) -> Result<(), Error> {
         let _lock = self.lock()?;
