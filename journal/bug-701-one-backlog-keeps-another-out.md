@@ -12,6 +12,7 @@ That vehicle yielded only after 256 packets, which at two or three a second is u
 
 **However full it is, a gate lets in another vehicle twice a second** (`Gate::admit`). Vehicles take turns, so the newcomer waits behind one packet of each.
 If the queue then grows too long, the vehicles that have been served are sent away. A gate that admits more often anyway is as before.
+If its loop is far behind, it [first refuses for 1.5 s](bug-107-three-overloads-outlast-their-causes.md#the-surge-fixed).
 
 | Option | Why not |
 |---|---|

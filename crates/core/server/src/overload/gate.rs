@@ -94,12 +94,13 @@ impl Gate {
     }
 
     /// Takes a packet, or says how long its vehicle should wait. It has a `streak` if it is the next from a vehicle
-    /// that is being served.
+    /// that is being served. It `gives_way` if it is a backlog's, and the loop is far behind.
     pub fn admit(
         &mut self,
         session: SessionId,
         streak: Option<u8>,
         has_memory: bool,
+        gives_way: bool,
         now: Duration,
     ) -> Result<(), Duration> {
         // When its streak wraps, a vehicle needs a place as a newcomer does. So a quick path changes hands more often.
@@ -107,7 +108,11 @@ impl Gate {
             streak.is_some_and(|it| it > 0 || self.waitlist.has_stood_for(now).is_zero());
         let fits = self.is_open(now) || has_memory && self.has_room(continues, now);
         let is_due = has_memory && now >= self.newcomer_due && !self.holds(session);
-        if !(fits || is_due) {
+        // Credit learns of a full loop a round trip late, and a new lane's not at all. So a newcomer then waits a while first.
+        let is_put_off = gives_way
+            && !continues
+            && !(is_due && self.waitlist.has_stood_for(now) >= LONGEST_WAIT);
+        if is_put_off || !(fits || is_due) {
             return Err(self.waitlist.join(session, now));
         }
         if !(fits && continues) {
@@ -261,11 +266,23 @@ mod tests {
         let mut gate = gate_with(&[1; 200]);
         let mut admits = |session, ms| {
             let now = Duration::from_millis(ms);
-            gate.admit(SessionId(session), None, true, now).is_ok()
+            gate.admit(SessionId(session), None, true, false, now)
+                .is_ok()
         };
         let tries = [(1, 0), (2, 0), (3, 499), (3, 500), (4, 2000), (5, 2000)];
         let admitted = tries.map(|(session, ms)| admits(session, ms));
         assert_eq!(admitted, [false, true, false, true, true, false]);
+    }
+
+    /// Bug 107.
+    #[test]
+    fn a_loop_that_is_behind_puts_off_new_backlogs_but_not_for_good() {
+        let mut gate = gate_with(&[]);
+        let admitted = [0, 1000, 1500, 2000].map(|ms| {
+            let now = Duration::from_millis(ms);
+            gate.admit(SessionId(1), None, true, true, now).is_ok()
+        });
+        assert_eq!(admitted, [false, false, false, true]);
     }
 
     #[test]

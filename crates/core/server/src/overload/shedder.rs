@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use types::BULK_LAG;
+use types::{BULK_LAG, CATCHING_UP_LAG};
 use wire::SessionId;
 
 use super::{QueueDelay, Waitlist};
@@ -75,6 +75,11 @@ impl Shedder {
 
     pub fn waited(&self) -> Duration {
         self.waited
+    }
+
+    /// By more than any bulk may cause.
+    pub fn is_far_behind(&self) -> bool {
+        self.waited > CATCHING_UP_LAG
     }
 
     pub fn is_behind(&self) -> bool {

@@ -69,10 +69,11 @@ impl Lanes {
         (shard, gate): (ShardId, usize),
         session: SessionId,
         streak: Option<u8>,
+        gives_way: bool,
         now: Duration,
     ) -> Result<(), Duration> {
         let has_memory = self.queued_packets < MAX_QUEUED_PACKETS;
-        self.of(shard, now).gates[gate].admit(session, streak, has_memory, now)
+        self.of(shard, now).gates[gate].admit(session, streak, has_memory, gives_way, now)
     }
 
     /// The loop has refused a fresh packet. The time that this saves goes to packets that have more reports for it.

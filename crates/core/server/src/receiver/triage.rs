@@ -98,7 +98,8 @@ pub(super) fn triage(
             Err(wait)
         } else {
             gate_of(class).map_or(Ok(()), |gate| {
-                lanes.admit((shard, gate), packet.session, streak, now)
+                let gives_way = class == Class::Backlog && shedder.is_far_behind();
+                lanes.admit((shard, gate), packet.session, streak, gives_way, now)
             })
         };
     if let Err(wait) = admitted {
