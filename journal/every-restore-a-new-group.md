@@ -81,7 +81,7 @@ only an empty server passes from one history to another, and no server runs in a
 | Each disk's list of eras | 0.1.0 may take the disk back until the upgrade is finalised, and its commands expect the list in an answer |
 
 The cases about such groups now hand the servers back to 0.1.0 for each restore. The storm of restores gives the real reader and planner two copies of each disk, hot or cold, with or without a store that has lost objects.
-Its unsafe recoveries, like every simulated one, use the command's planner (`Abandonment`). Stale authority folders are real files, so `folder_matrix.rs` restores from each kind on real processes.
+Its [recoveries](survey-plan-order.md#the-storm-of-restores), like every simulated one, use the commands' planners. `folder_matrix.rs` restores from each kind of stale folder on real processes.
 
 ### What `--in-place` means now
 
