@@ -338,6 +338,17 @@ impl World {
         })
     }
 
+    /// Call at each start. The last process may have died before it announced a part, and parity may yet rest on that.
+    pub(crate) fn remember_pieces_found(&self, server: ServerId) {
+        self.image_of(server, |image| {
+            for shard in image.shards().into_iter().filter(|_| !self.has_liars()) {
+                for id in image.piece_ids(shard).filter(|it| it.piece.is_part()) {
+                    image.piece(&self.decoder, shard, id);
+                }
+            }
+        });
+    }
+
     /// Storage has said that a piece is durable or, with `None`, gone.
     pub(crate) fn check_listed(
         &mut self,
