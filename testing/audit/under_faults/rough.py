@@ -19,6 +19,7 @@ KINDS = {
     "disks": ["fail_calls", "fail_calls", "crash_at_a_call", "crash_at_a_call", "maim", "misread", "go_back"],
     "blackouts": ["black_out"],
     "clocks": ["step_every_clock", "fault"],
+    "starved": ["starve"],
 }
 rig.SHIM += r"""
 #include <errno.h>
@@ -121,6 +122,17 @@ class Rough:
     def reset_connections(self, dice):
         rule = "meta l4proto tcp numgen random mod 100 < 3 reject with tcp reset"
         self.filter("resets", [f"{it} {rule}" for it in self.some_links(dice)], dice.choice([2, 5]))
+
+    def starve(self, dice):
+        """As a host does that has too few cores: the servers run only in short spells."""
+        gap, share, length = dice.choice([0.02, 0.1, 0.4]), dice.choice([0.1, 0.4]), dice.choice([5, 12, 20])
+        detail, ends = f"{share:.0%} of the time, for {length} s", time.monotonic() + length
+        with self.taking("starved", dice, dice.choice([1, 1, 3]), detail=detail) as victims:
+            while victims and time.monotonic() < ends:
+                for which, spell in (signal.SIGSTOP, 1 - share), (signal.SIGCONT, share):
+                    for server in victims:
+                        self.g.servers[server].send_signal(which)
+                    time.sleep(gap * spell)
 
     def shards(self):
         return json.loads(self.g.run("status", "--json", timeout=2).stdout or "{}").get("shards", [])
