@@ -68,21 +68,32 @@ fn check_has_never_run(
     paths: &Paths,
     consent: &Consent,
 ) -> anyhow::Result<()> {
-    let Directory { group, archive, .. } = authority.directory();
+    let ours @ Directory { group, archive, .. } = authority.directory();
     for (region, url) in archive.iter().flat_map(Archive::stores) {
         let mut keys = paths
             .archive_credentials_files(authority.plan(), &region)
             .into_iter();
-        let has_run = Store::new(url, &keys.find(|it| it.exists()).unwrap_or_default())
-            .and_then(|store| storage::restore::has_run(&store, *group));
-        match has_run {
-            Ok(false) => {}
-            Ok(true) => bail!(
+        let mut look = || {
+            let store = Store::new(url, &keys.find(|it| it.exists()).unwrap_or_default())?;
+            let has_run = storage::restore::has_run(&store, *group)?;
+            anyhow::Ok((
+                has_run,
+                super::restore::rivals_in(url, store, paths.dir(), ours)?,
+            ))
+        };
+        match look() {
+            Ok((false, rivals)) if rivals.is_empty() => {}
+            Ok((false, rivals)) => consent.ask(&format!(
+                "{url} shows that another restore has run, as group {}. This one would lack its reports and revocations, and \
+                 each would take some of the vehicles. Go on only if you have abandoned that group.",
+                text::list(rivals.iter().map(|it| format!("{it:016x}")))
+            ))?,
+            Ok((true, _)) => bail!(
                 "{url} shows that this group has run before, so this folder is a copy from before its bootstrap. Nothing was \
                  changed. If its disks are lost, stop these servers, and run `wrenfield restore --from` that store"
             ),
             Err(error) => consent.ask(&format!(
-                "{url} cannot be asked from here whether this group has run before: {error}. If it has, this would lose \
+                "{url} cannot be asked from here whether this group has run before: {error:#}. If it has, this would lose \
                  its reports and undo its revocations."
             ))?,
         }

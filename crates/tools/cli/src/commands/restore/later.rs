@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, ensure};
+use archive::Store;
 use authority::{Authority, Bootstrap, OldAuthority};
+use directory::Directory;
 use server::GroupRecord;
 
 use super::{
@@ -49,4 +51,25 @@ pub(super) fn check<'a>(
         text::list(later.iter().map(|it| format!("{it:016x}")))
     );
     Ok(stored)
+}
+
+/// The groups of this root that have run in `store`, and are not earlier than the one in `dir`. Two restores of one group
+/// have keys of the same date.
+pub fn rivals_in(
+    url: &str,
+    store: Store,
+    dir: &Path,
+    ours: &Directory,
+) -> anyhow::Result<Vec<u64>> {
+    let source = Source {
+        url: url.into(),
+        store,
+        credentials: None,
+    };
+    let groups = groups_of_the_root(&OldAuthority::open(dir)?, &source)?
+        .into_iter()
+        .map(|it| it.group);
+    let rivals =
+        groups.filter(|it| it.id != ours.group && it.key.rank() >= ours.signed.key_id().rank());
+    Ok(rivals.map(|it| it.id).collect())
 }

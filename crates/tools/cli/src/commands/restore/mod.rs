@@ -28,6 +28,7 @@ use authority::Paths;
 use directory::Region;
 use wire::ShardId;
 
+pub(super) use self::later::rivals_in;
 use self::stores::Source;
 use crate::{archiving::Risks, consent::Consent};
 
