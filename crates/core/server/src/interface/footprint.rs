@@ -45,6 +45,8 @@ pub enum Footprinted {
     Contradicted,
     /// This history has never claimed the store, as a rehearsal has not, so it wrote nothing.
     NotOurStore,
+    /// The root has noted there that a restored group has taken this one's place, so it wrote nothing.
+    Restored,
 }
 
 impl LogOutline {

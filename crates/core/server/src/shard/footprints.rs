@@ -1,7 +1,7 @@
 //! When a leader leaves a [footprint](Footprint) in the store.
 //!
 //! Only the first after a blackout is [waited for](super::rollback). The rest let snapshots of a running group be
-//! noticed too. A pause stops none of them.
+//! noticed too, and tell a running group that it has been restored elsewhere. A pause stops none of them.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,6 +25,8 @@ const REST: Duration = Duration::from_millis(500);
 /// An attempt is several requests in a row, and any may stall. So a shard that waits for one begins another beside it.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const MAX_UNDER_WAY: usize = 3;
+/// An operator may delete what a thief, or a restore that was abandoned, has written.
+pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// The last entry that a replica has applied, apart from Raft's own.
 #[derive(Clone, Copy)]
@@ -99,8 +101,8 @@ impl Footprints {
     /// How many requests the last footprint in the present store covers, if it was left at this stage.
     pub fn requests_stored(&self, stage: Stage, cx: &Context) -> Option<u64> {
         let (last, outcome) = self.last.as_ref().filter(|it| it.0.stage == stage)?;
-        (*outcome != Footprinted::NotOurStore && Some(&last.url) == cx.directory().store_of(cx.me))
-            .then_some(last.requests)
+        let is_stored = matches!(outcome, Footprinted::Stored | Footprinted::Contradicted);
+        (is_stored && Some(&last.url) == cx.directory().store_of(cx.me)).then_some(last.requests)
     }
 
     /// `None` until the store has answered about the footprint of that entry.
@@ -109,11 +111,19 @@ impl Footprints {
         (attempt.footprint.index == index).then_some(*outcome)
     }
 
+    /// Whether the store last said that a restored group has taken this one's place.
+    pub fn show_a_restore(&self) -> bool {
+        matches!(self.last, Some((_, Footprinted::Restored)))
+    }
+
     pub fn on_done(&mut self, name: u64, outcome: Result<Footprinted, String>, now: Duration) {
         let Some(attempt) = self.under_way.remove(&name).flatten() else {
             return;
         };
-        self.not_before = now + REST;
+        self.not_before = match outcome {
+            Ok(Footprinted::Restored) => now + ASK_AGAIN_AFTER,
+            _ => now + REST,
+        };
         match outcome {
             Ok(outcome) => {
                 (self.last, self.obstacle) = (Some((attempt, outcome)), None);
@@ -154,7 +164,8 @@ impl Shard {
         if self.owes_a_footprint(replica, cx) {
             return self.attempt_footprint(MAX_UNDER_WAY, cx);
         }
-        let is_due = self.is_footprint_stale(cx) && self.as_leader(replica, cx).is_some();
+        let is_due = self.footprints.show_a_restore()
+            || self.is_footprint_stale(cx) && self.as_leader(replica, cx).is_some();
         is_due.then(|| self.leave_footprint(cx))?
     }
 

@@ -20,8 +20,6 @@ use crate::{Footprinted, Job, Rank, Traces, context::Context, time::Era};
 /// `status` says so once the store has kept a shard waiting for this long.
 const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// An operator may delete what a thief has written.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// Of one leader's term.
 #[derive(Default)]
@@ -56,7 +54,7 @@ impl Shard {
         self.rollback.waiting_since.get_or_insert(cx.now);
         let rest = match self.rollback.found {
             None => RETRY_AFTER,
-            Some(_) => ASK_AGAIN_AFTER,
+            Some(_) => footprints::ASK_AGAIN_AFTER,
         };
         let is_due = self.rollback.asked_at.is_none_or(|at| cx.now >= at + rest);
         (is_due && self.is_in_doubt(replica, cx)).then(|| {
@@ -81,7 +79,7 @@ impl Shard {
                 true => Clearance::Nothing,
                 false => Clearance::BeginTheEra,
             }
-        } else if self.owes_a_footprint(replica, cx) {
+        } else if self.owes_a_footprint(replica, cx) || self.was_restored(replica, cx) {
             Clearance::Nothing
         } else {
             Clearance::Everything
@@ -106,8 +104,15 @@ impl Shard {
             _ => {
                 self.footprints.outcome_at(self.last_entry.index) == Some(Footprinted::Contradicted)
                     && self.owes_a_footprint(replica, cx)
+                    || self.was_restored(replica, cx)
             }
         }
+    }
+
+    /// The new group would never get what this one acknowledged.
+    #[inline]
+    fn was_restored(&self, replica: &Replica, cx: &Context) -> bool {
+        self.footprints.show_a_restore() && self.answers_to_a_store(replica, cx)
     }
 
     /// Terms and indexes rise with each election, but the time stands still while the leader is held up.

@@ -18,6 +18,7 @@ use super::{Work, connect, spawn};
 use crate::{
     disk::checksummed,
     ownership::{Owners, is_genuine},
+    restore,
     shared::Shared,
 };
 
@@ -64,6 +65,8 @@ fn leave(
     let owners = connection.call(|store| Owners::read(store, &directory))?;
     if !owners.include(log.end.history) {
         return Ok(Footprinted::NotOurStore);
+    } else if connection.call(|store| restore::note::is_there(store, &directory))? {
+        return Ok(Footprinted::Restored);
     }
     let path = format!("{}/{name:016x}", folder(&directory, shard));
     let bytes = postcard::to_stdvec(&(&path, log.end)).expect("a vector never fills");

@@ -37,12 +37,7 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
     let mut look = |store: &Store| {
         let folder = Folder::read(store, &directory, shard)?;
         traces.footprints = folder.lacking_from(log, &Owners::read(store, &directory)?);
-        if let Some(new) = restore::note::read(store, &directory)? {
-            tracing::warn!(
-                "this group was restored as group {new:016x}, so it serves nobody. Delete {} from the store only if that \
-                 group has never run",
-                restore::note::path(group)
-            );
+        if restore::note::is_there(store, &directory)? {
             // The new group's log goes on from this one.
             let index = u64::MAX;
             traces.footprints.push(Footprint { index, ..log.end });

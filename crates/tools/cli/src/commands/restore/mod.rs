@@ -94,7 +94,7 @@ pub struct Restore {
     // journal/bug-043-a-rehearsal-purged-the-live-archive.md.
     #[arg(long)]
     rehearse: bool,
-    /// Take the old group's vehicles even though some of its servers are still running
+    /// Take the old group's vehicles even though some of its servers are still running. Those that can reach its store then stop serving
     // It replaces a group that cannot be stopped. The gain was not measured. Off by default, since a forgotten --rehearse
     // would take a sound group out of service. Turn it on when those servers are out of your hands. See
     // journal/every-restore-a-new-group.md.
