@@ -44,3 +44,8 @@ These are as of `b14fd206`.
 - `send` warned that it "expected report 250 to be next, and the group expects 250".
 - `restore` did not name the new ids, printed its table twice, and gave 400 days as `34560000s`.
 - A refused query gave its lost span in milliseconds since 1970, where `status` gave dates.
+
+## The trial again
+
+The same model, by then no stranger, repeated the rehearsal and the restores from the archive and from five disks with `18be7b46`, which needs `--unprotected` for a folder. It compared every report each time, with the same results.
+The question now names the older reports that a lost store had, and the command lists the new ids. The other four faults of wording were left as they are.
