@@ -161,6 +161,10 @@ All 618 million reports were acknowledged, and all 12 checks held in each sample
 In one sample, refusals of queries fell from 19,402 to 2,866. The rest is mostly [bug 715](bug-715-one-starved-server-holds-up-others.md).
 The machines and the code both differ from the run before, so **this does not rule out a regression.**
 
+### `target.toml` once starved servers leave
+
+**The question:** was that run's miss a regression, or the starved server? And does [the fix of bug 715](bug-715-one-starved-server-holds-up-others.md), which was tuned on stopped processes, know real stolen time? One machine has neither the cores nor such hosts.
+
 ### Two wrong readings of the earlier runs
 
 - **The 3.8 s was not the rebuild's.** Two starved servers of another site had left the routes. The third got all of their vehicles, and its network dropped 20,000 packets a second.
