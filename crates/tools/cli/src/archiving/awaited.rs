@@ -37,6 +37,8 @@ pub enum Backups {
     Later,
     /// The group needs a restore whatever they hold, since its servers are on copies of their files.
     OnCopies,
+    /// Release 0.1.0's restore in place has shut the group, which writes no backup until it is open.
+    Shut,
     /// Most of the servers that answer are on copies, but too few have started to tell whether a log has lost too many.
     MayBeOnCopies,
     /// Only the store can tell snapshots from a blackout. Some shard is waiting for it, or none has had a leader to ask.
@@ -59,7 +61,8 @@ impl Backups {
             let mut statuses = group.statuses(servers);
             match Overview::sign_that_needs_a_restore(&statuses) {
                 Some(Rollback::BehindBackup) => return Self::Later,
-                Some(Rollback::CopiedDisk | Rollback::Shut) => return Self::OnCopies,
+                Some(Rollback::CopiedDisk) => return Self::OnCopies,
+                Some(Rollback::Shut) => return Self::Shut,
                 _ => {}
             }
             let is_a_copy = |it: &GroupStatus| signs(it).any(|it| it == Rollback::CopiedDisk);
@@ -119,6 +122,12 @@ impl Backups {
             Self::OnCopies => "The servers have been started on copies of their data directories",
             Self::MayBeOnCopies => {
                 "Most of the servers that answer have been started on copies of their data directories, so start the rest and see `wrenfield status`. The group may need a restore"
+            }
+            Self::Shut => {
+                return consent.ask(
+                    "A restore in place has shut the group, and was never finished. Stop it and run `wrenfield restore --disk` \
+                     first, since afterwards that will need --trust-earlier-backups.",
+                );
             }
             Self::MayBeOnSnapshots => {
                 return consent.ask(

@@ -198,7 +198,7 @@ impl Recover {
         match Backups::look(group, &roll.layout.in_service(), archive, !is_settled) {
             Backups::NotAwaited => Ok(false),
             Backups::MayBeAwaited => Ok(!is_settled),
-            sign @ (Backups::MayBeOnCopies | Backups::MayBeOnSnapshots) => {
+            sign @ (Backups::Shut | Backups::MayBeOnCopies | Backups::MayBeOnSnapshots) => {
                 sign.ask_before_a_cure(&self.consent).map(|()| !is_settled)
             }
             sign if is_settled => sign.ask_before_a_cure(&self.consent).map(|()| false),
