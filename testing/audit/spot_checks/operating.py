@@ -178,6 +178,8 @@ def a_restore_asks_first_and_needs_its_checkpoints():
     assert sp.run(command, input=b"", capture_output=True).returncode == 1
     assert not os.path.exists(f"{old.root}/new/servers")
     sp.run([*command, "--yes"], capture_output=True, check=True)
+    (note,) = glob.glob(f"{lake}/group-*/restored")
+    os.remove(note)  # It would stop the old group, and nothing else may.
     assert old.send("van", ["more"], via=1, patience=WAIT_S)
     eventually("the old group reads on", lambda: old.count_reports("van", via=1) == 21)
     old.kill(*old.servers)

@@ -34,7 +34,8 @@ def the_mandate_outlasts_every_change_of_the_group():
     group.must("retain", "30days")
 
     def thief_fails(after):
-        heal(group)
+        if "recover" not in after:  # That leaves the archive paused, and so the group degraded.
+            heal(group)
         for via in group.servers:
             put = lambda path, body, via=via: ask(group, path, via, "admin", "PUT", body)
             if present := ask(group, "directory", via, "admin")[1]["archive"]:
@@ -48,6 +49,7 @@ def the_mandate_outlasts_every_change_of_the_group():
             for path, body in [*tries, ("retention", {"age_s": 86400})]:
                 assert (answer := put(path, body))[0] in (400, 409), (after, body, answer)
         group.must("archive", "set", second)
+        heal(group)
         assert not os.listdir(his) and len(saved(group, via=min(group.servers))) == 20
 
     thief_fails("finalising")
