@@ -51,8 +51,13 @@ fn backups_share_a_layout_and_can_do_without_either_of_its_copies() {
     let mut world = World::new(2, Shape::calm(5, 2, 4));
     world.run_until_whole(TIMEOUT);
     world.set_archive(Archive::new("lake".into(), 3));
-    world.run_for(4 * SECOND);
     let group = world.directory().group;
+    world.run_until(TIMEOUT, |world| {
+        let store = world.store_at("lake");
+        let mut shards = world.directory().layout.shard_ids();
+        let late = shards.find(|it| matches!(backups::read(&store, group, *it), Ok(None)))?;
+        Some(format!("shard {late} has no backup"))
+    });
     let folder = format!("group-{group:016x}/layouts");
     let copies = world.store_at("lake").names(&folder).unwrap();
     let copies = Vec::from_iter(copies.iter().map(|it| format!("{folder}/{it}")));
