@@ -52,7 +52,16 @@ pub(crate) fn take<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
 
 /// One of `formats`, and then the value in the earliest group version that has room for it.
 pub(crate) fn to_versioned(formats: FormatNumbers<u8>, value: &impl Serialize) -> Bytes {
-    let version = GroupVersion::needed_by(value);
+    to_versioned_from(GroupVersion::PREVIOUS, formats, value)
+}
+
+/// Likewise, but in `earliest` or later. A message needs this, since its hints are dropped wherever they have no room.
+pub(crate) fn to_versioned_from(
+    earliest: GroupVersion,
+    formats: FormatNumbers<u8>,
+    value: &impl Serialize,
+) -> Bytes {
+    let version = GroupVersion::needed_by(value).max(earliest);
     version.scope(|| to_bytes(&(formats.of(version), value)))
 }
 

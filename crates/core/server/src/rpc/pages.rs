@@ -247,9 +247,10 @@ impl Pages {
                     if page.since.is_none() {
                         in_place_of(&page.message, StandIn::Notice).map(&mut *send);
                     }
+                    let version = cx.directory().group_version();
                     flow.begun = Some(Begun {
                         number: self.next_serial(),
-                        encoded: encoding::to_versioned(FORMATS, &page.message),
+                        encoded: encoding::to_versioned_from(version, FORMATS, &page.message),
                         sent: 0,
                         call,
                     });
