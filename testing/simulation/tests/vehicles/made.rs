@@ -82,3 +82,20 @@ fn times_and_the_newest_are_the_same_in_memory_in_segments_in_ancestors_and_in_t
             .all(|it| it.newest.is_none())
     );
 }
+
+/// Bug 790. Each answer is far longer than a new flow's credit, and most come from another server.
+#[test]
+fn a_page_that_goes_in_parts_keeps_its_times() {
+    let mut world = reporting(4);
+    world.run_for(seconds(10));
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+    let fresh = world.acked(0) as usize;
+    world.push_old_reports(0, 1000);
+    world.run_until_acked(seconds(120));
+    for _ in 0..10 {
+        let reports = all_of(&mut world, 0);
+        let aged = reports[fresh..].iter().filter(|it| it.making.age_s > 0);
+        assert_eq!(aged.count(), 1000);
+    }
+}
