@@ -45,6 +45,6 @@ A round trip to another site that begins after a burst, and meets no queue, now 
 Links that narrow at once meet flows that still have the credit of wide ones, as in the storms' floods. With 20 servers, reports then waited 2.6 s on links of 2 Mbit/s.
 `known_issue_590_nor_do_they_wait_if_the_links_have_only_just_narrowed`, in `simulation/tests/flow.rs`, shows that. Each flow may also always have one part out, so enough readers fill any link.
 
-Storm 361 is such a case, and `.ci/run` expects it to fail in just that way. Its worst wait is 2.9 s, and 289 ms if reads stop as its links narrow.
+Storm 361 at `1383acf2` is such a case. It passes now only because a later change has shifted its events. Its worst wait is 2.9 s, and 289 ms if reads stop as its links narrow.
 If from that moment an idle flow starts again from 4 kB, as it always does in [this patch](bug-590-idle-flows-start-again.patch), the wait is 441 ms.
 We have not applied it. By calculation it adds several round trips to every occasional large read on wide links, which we have not timed, and it does nothing for a flow that is busy when its link narrows.

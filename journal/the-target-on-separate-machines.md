@@ -165,6 +165,26 @@ The machines and the code both differ from the run before, so **this does not ru
 
 **The question:** was that run's miss a regression, or the starved server? And does [the fix of bug 715](bug-715-one-starved-server-holds-up-others.md), which was tuned on stopped processes, know real stolen time? One machine has neither the cores nor such hosts.
 
+This is one run of `1383acf2`, on the first 46 machines that we were given. All 618 million reports were acknowledged, and all 12 checks held in each sample.
+Six servers lost two to three cores for 40 s or more. None lost five, so these hosts were kinder than the last.
+
+| | Aim | The median second's p99; the worst |
+|---|---|---|
+| Calm, in the first 40 s; from 130 to 170 s | 150 ms | **167; 694 ms**. Then 128; 146 ms |
+| The backlog, which cleared in 59 to 64 s | 90 s; 500 ms | 172; **573 ms**, and over 500 for 5 s |
+| The reboots; the flap and the rekey | 1 s; 500 ms | 403 ms; 276 ms at worst |
+| A disk is lost; it is rebuilt | 3 s; 1 s | 1.5 s; 516 ms at worst |
+| Two sites are killed; from 3 s later | 3 s; 1 s | About 1.7 s. Then about 400 ms, and **2.1 s** at worst |
+| Queries: failed; p99 | 0.5%; 200 ms | 0.31%; **249 ms** |
+
+So the code has not regressed. A server took at most 2.4 GiB, and a report 25 µs with its share of the queries.
+
+**The sites did not go dark first.** Our rule to drop their packets named the wrong interface. So they lost their routes at 350 s, but went on leading until they were killed at 355 s, which closes connections.
+That is a milder start than the other runs had, and its 1.7 s cannot be compared with their 3.1 and 4.1. The 30 s that followed were the same fault.
+
+**The measure of waiting for a core follows stolen time.** It was 3 to 5% where a host took nothing, about 10% for one core, and 21 to 28% for two or three.
+Starved servers were put out, but they came back after 11 to 53 s, and two were put out four times each. The 2.1 s came just after another was put out, with two sites dead. We did not trace it.
+
 ### Two wrong readings of the earlier runs
 
 - **The 3.8 s was not the rebuild's.** Two starved servers of another site had left the routes. The third got all of their vehicles, and its network dropped 20,000 packets a second.
