@@ -352,6 +352,20 @@ mod tests {
         ours.segments_with_losses().count() == 0
     }
 
+    /// Bug 791. The sweep goes by the backup that the store has, while a later one may be on its way.
+    #[test]
+    fn a_backup_keeps_the_objects_that_a_later_purge_makes() {
+        let (_, stored) = survivors_and_backup(0);
+        let mut later = stored.clone();
+        erase(&mut later, 1);
+        let (_, purged) = later.next_to_purge(|_| true).unwrap();
+        archive(&mut later, purged);
+
+        let (new, old) = (later.objects().next(), stored.objects().next());
+        assert!(stored.may_yet_name(new.unwrap().0));
+        assert!(!later.may_yet_name(old.unwrap().0));
+    }
+
     #[test]
     fn a_compaction_is_adopted_from_a_backup_and_its_purge_only_after_the_same_erasure() {
         let (ours, mut backup) = survivors_and_backup(0);

@@ -156,6 +156,12 @@ impl Manifest {
             .is_some_and(|listed| id.is_purge_of(listed.id))
     }
 
+    /// Whether this manifest names the object, or a later one may.
+    pub fn may_yet_name(&self, object: Object) -> bool {
+        let is_to_come = object.id.segment.last >= self.first_local() || self.awaits(object);
+        self.checksum_of(object).is_some() || is_to_come && !self.has_purged(object)
+    }
+
     /// Whether other objects stand in for this one, as they do when a compaction or another upload overtook it.
     /// Only a purge, or the mending of a missing object, changes an archived segment, so no later manifest can name it, however old this one is.
     /// It goes by flushes' numbers, and so holds only for our [own](Self::is_own) objects.
