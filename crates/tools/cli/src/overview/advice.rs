@@ -181,7 +181,7 @@ impl Overview {
             }
             Some(Rollback::Shut) => "A restore in place has shut the group, and was never finished",
             Some(Rollback::BehindBackup) => {
-                "The archive has later backups or footprints than the disks have logs, or the note of a restore"
+                "The archive has a restore's note, or later backups or footprints than the disks have logs"
             }
             _ => "The servers have been started on copies of their data directories",
         };
