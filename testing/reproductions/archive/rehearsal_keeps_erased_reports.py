@@ -24,7 +24,9 @@ sp.run(
 group.await_archived()
 time.sleep(4)
 
-rehearsal = Restored(group, store.url).found()
+rehearsal = Restored(group, store.url)
+del store.objects[f"group-{group.id}/restored"]  # That note would stop the running group.
+rehearsal.found()
 folder = f"group-{rehearsal.id}"
 rehearsal.close()
 

@@ -91,7 +91,11 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     let restore = format!("{restore} --despite-running");
     assert_mentions(&new.refuse(&restore), &["REPORTS UNTIL", "--yes"]);
     assert!(!new.paths.dir().exists());
+    let store = archive::Store::new(url, &new.path("archive.env")).unwrap();
+    let note = storage::restore::note::path(old.api(1).directory().unwrap().group);
     let said = new.run(&format!("{restore} --yes"));
+    // This would stop the old group.
+    store.delete(&note).unwrap();
     println!("{said}");
     old.run(&format!("archive set {url} --after 1s"));
     old.run("retain 1s --yes");
@@ -188,7 +192,7 @@ fn a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles
 #[test]
 fn a_group_is_restored_from_a_folder_while_the_old_one_runs() {
     let lake = tempfile::tempdir().unwrap();
-    restore_beside_the_old_group(&lake.path().display().to_string(), "");
+    restore_beside_the_old_group(&format!("file://{}", lake.path().display()), "");
 }
 
 #[test]
