@@ -51,6 +51,19 @@ Three of the 35 show little:
 The trials behind P224, P227 to P229, P232 and part of P230 were [last run on 0ca9cfe3](the-check-of-commands.md), and so was the checker's restore by the guide (P146, P217).
 No real Kafka, S3, chip or second machine was used, and no speed was measured. Servers were starved by signals, and not by a host.
 
+## What this check missed, and the runs after it
+
+A simulated test then found [bug 790](bug-790-a-page-in-parts-lost-its-newer-fields.md), which broke P236 at 1383acf2 though its spot check had held. The audit had read flags and times of making only in small pages, and the recorder still judges neither.
+`answers/large_page_loses_its_flags.py` now reads large ones through every server. It failed 3 runs of 3 on 1383acf2, and none of 3 with the fix.
+
+| On a release build with that fix | Result |
+|---|---|
+| The recorder: `90111 30 --upgrade`; `90112 60`; `90113 40 --restore disks --also links` | All held, and all 139 doctored records were rejected |
+| The 5 spot checks of `features` | All held |
+| The reviews' 43 cases | The same 35 held, and the same 8 stopped in their set-up. The six held again with the variable |
+
+[Bug 791](bug-791-a-sweep-outran-a-backup.md) was fixed later still. The recorder then held once more (`90114 50`), on a development build of 8ecbd149. The scenarios and the other spot checks were not repeated after either fix.
+
 ## Checks that were changed
 
 | Check | Change | As strict? |
@@ -59,7 +72,8 @@ No real Kafka, S3, chip or second machine was used, and no speed was measured. S
 | That of P148 | It deletes the restore's note before it uses the old group. It had passed only by beating the next footprint | **No,** as the promise is weaker |
 | The simulation's judge of copies | After an unsafe recovery, a part that has no description counts as empty | **Slightly looser,** as the product rebuilds so |
 | Its judge of purges (bug 704) | A holder that left and returned is held to a second purge | Yes, for what `erase --now` promises |
-| Its caches and bug 741; `later_disk_costs_the_last_entry.py two`; `in_place_brings_back_a_shorter_retention.py paused`; the set-ups that now give `--forget-archive` or `--unprotected`, or delete the note | | Yes |
+| Storm 361 in `.ci/run` | It is now expected to fail, as a case of open bug 590 | **No.** Its limit is the same, but it used to pass |
+| The simulation's caches and bug 741; `large_groups.rs`; `later_disk_costs_the_last_entry.py two`; `in_place_brings_back_a_shorter_retention.py paused`; the set-ups that now give `--forget-archive` or `--unprotected`, or delete the note | | Yes |
 
 The fix of bug 700 and the lab's `trunk` were read too, and seemed sound. The trunk moves some of the kernel's work off the server's cores.
 
