@@ -72,7 +72,7 @@ A simulated test then found [bug 790](bug-790-a-page-in-parts-lost-its-newer-fie
 | That of P148 | It deletes the restore's note before it uses the old group. It had passed only by beating the next footprint | **No,** as the promise is weaker |
 | The simulation's judge of copies | After an unsafe recovery, a part that has no description counts as empty | **Slightly looser,** as the product rebuilds so |
 | Its judge of purges (bug 704) | A holder that left and returned is held to a second purge | Yes, for what `erase --now` promises |
-| Storm 361 in `.ci/run` | It is now expected to fail, as a case of open bug 590 | **No.** Its limit is the same, but it used to pass |
+| Storm 361 in `.ci/run` | It was briefly expected to fail, as a case of open bug 590. Bug 790's fix shifted its events, and it must pass again | Yes |
 | The simulation's caches and bug 741; `large_groups.rs`; `later_disk_costs_the_last_entry.py two`; `in_place_brings_back_a_shorter_retention.py paused`; the set-ups that now give `--forget-archive` or `--unprotected`, or delete the note | | Yes |
 
 The fix of bug 700 and the lab's `trunk` were read too, and seemed sound. The trunk moves some of the kernel's work off the server's cores.

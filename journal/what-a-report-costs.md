@@ -133,6 +133,16 @@ most of all during the two older commits' turns. The other rows are of `8eb7366b
 
 **`fleet.toml`'s wait has got worse.** Shorter runs had left that in doubt, since their ranges overlapped. Batches of 16.7 ms in place of 12.5 would explain 4 ms of the p99. We have not found what makes the worst seconds.
 
+With [90 batches a second](batches-without-timers.md#a-busy-servers-interval), `5e5d74f6` was timed in the same way. Every run passed its checks. The host was far short of cores in the first round.
+
+| The whole of `fleet.toml` | `0528ef5` | `470dfff1` | `5e5d74f6` |
+|---|---|---|---|
+| CPU a report, µs | 24.7, 25.9, 27.3 | 31.3, 16.2, 16.0 | 27.9, 14.5, 15.5 |
+| p99, ms | 1,782, 1,234, 751 | 2,245, 32, 32 | 1,156, 29, 29 |
+| The worst second's p99, ms | 4,817, 2,851, 2,114 | 4,325, 55, 41 | 2,490, 71, 97 |
+
+So the p99 is now the better, at the price of about half of the saving in CPU. The worst second is still worse. In both quiet runs it was the first.
+
 ### Where a report's CPU goes
 
 These are shares of the servers' samples at `93c92401`, on a busy Intel machine with no cycle counters. *Dense* is six servers that were offered 150,000 reports a second, on a disk. They were

@@ -50,3 +50,9 @@ fn storms_that_once_found_bugs_in_purges_pass() {
         storm(seed, Trace::default());
     }
 }
+
+#[test]
+#[should_panic(expected = ".parity.partial")]
+fn known_issue_792_a_purge_waits_for_the_repair_of_a_piece_that_it_replaced() {
+    storm(602440, Trace::default());
+}
