@@ -51,10 +51,16 @@ pub fn missing(store: &Store, backup: &Backup) -> Result<Vec<Object>, Error> {
         let is_purged_further = |it: Object| {
             it.is_version_of(object) && it.id.segment.purged > object.id.segment.purged
         };
-        match there.contains(&(object, bytes)) {
-            true => {}
-            false if there.iter().any(|it| is_purged_further(it.0)) => missing.clear(),
-            false => missing.push(object),
+        if there.contains(&(object, bytes)) {
+            continue;
+        }
+        missing.push(object);
+        for (version, _) in there.iter().filter(|it| is_purged_further(it.0)) {
+            match store.read_whole(&vouchers::path(backup.group.id, backup.shard, *version)) {
+                // Nobody has read it back, so nothing would be made from it.
+                Err(Error::Missing(_)) => {}
+                voucher => voucher.map(|_| missing.clear())?,
+            }
         }
     }
     Ok(missing)
