@@ -3,7 +3,7 @@
 Status: open, with no test in CI. **The cause is not known.** Found by storms 606117 and 607127 at `993dcc26`.
 
 A shard's latest backup named an object that was not in the store, so a restore from the archive alone would then have lacked it. Neither object was a purge's, so this is not [bug 791](bug-791-a-sweep-outran-a-backup.md).
-In the first storm, the store's only fault was that one server saw another store for 101 ms. The judge of copies had found no report missing, but each storm stops at this assertion, so **we do not know whether the local copies would have gone next.**
+In the first storm, the store's only fault was that one server saw another store for 101 ms. The second had that fault too, among many. The judge of copies had found no report missing, but each storm stops at this assertion, so **we do not know whether the local copies would have gone next.**
 
 ## The sweep that found it
 
