@@ -180,10 +180,20 @@ fn read_group(file: PathBuf) -> Result<Option<u64>, CredentialsError> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
     };
-    let group = u64::from_str_radix(text.trim(), 16);
+    let group = u64::from_str_radix(trimmed(&text), 16);
     group
         .map(Some)
         .map_err(|_| CredentialsError::new(file, "it is not a group's id, in hex"))
+}
+
+/// Those that are not empty, whichever editor has saved them.
+fn lines_of(text: &str) -> impl Iterator<Item = &str> {
+    let lines = text.split(['\n', '\r']).map(trimmed);
+    lines.filter(|line| !line.is_empty())
+}
+
+fn trimmed(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
 }
 
 /// At least one.
@@ -223,8 +233,7 @@ impl Revoked {
         let invalid = |line| {
             CredentialsError::new(file.clone(), format!("`{line}` is not NAME.ROLE.wrenfield"))
         };
-        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-        lines
+        lines_of(&text)
             .map(|line| entry(line).ok_or_else(|| invalid(line)))
             .collect::<Result<_, _>>()
             .map(Self)

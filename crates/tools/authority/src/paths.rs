@@ -192,7 +192,7 @@ impl Paths {
         let ledger = self
             .ledger()
             .exists()
-            .then(|| Ledger::open(&self.ledger(), About::Word(word)))
+            .then(|| Ledger::consult(&self.ledger(), About::Word(word)))
             .transpose()?;
         Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
     }
@@ -200,7 +200,7 @@ impl Paths {
     /// The name that the ledger here has for `session`.
     pub fn name_of(&self, session: SessionId) -> Result<Option<Name>, Error> {
         match self.ledger().exists() {
-            true => Ok(Ledger::open(&self.ledger(), About::Session(session))?.name(session)),
+            true => Ok(Ledger::consult(&self.ledger(), About::Session(session))?.name(session)),
             false => Ok(None),
         }
     }

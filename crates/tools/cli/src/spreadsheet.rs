@@ -81,6 +81,7 @@ fn rows_of<const N: usize, T>(
             quoted(columns[1..].iter().copied())
         )
     })?;
+    check_quotes(&text, separator)?;
     let mut records = records(separator).skip(above);
     let header = records.next().expect("it has been found");
     if above > 0 {
@@ -101,6 +102,43 @@ fn rows_of<const N: usize, T>(
     records
         .map(|it| row(&it).with_context(|| format!("row {}", number_of(&it))))
         .collect()
+}
+
+/// The reader takes all that follows an opening quote for one cell, up to the next quote or the end, and never complains.
+/// So a quote that is not closed would hide rows.
+fn check_quotes(text: &str, separator: u8) -> anyhow::Result<()> {
+    let ends = [char::from(separator), '\n'];
+    let (mut rest, mut row, mut joined) = (text, 1, Vec::new());
+    while !rest.is_empty() {
+        if rest.starts_with('"') {
+            let first_row = row;
+            let unclosed = || {
+                format!(
+                    "row {first_row}: a cell begins with a quote that is not closed; close it, or delete it"
+                )
+            };
+            // Two quotes in a row stand for one, and the cell goes on.
+            while let Some(opened) = rest.strip_prefix('"') {
+                let (within, after) = opened.split_once('"').with_context(unclosed)?;
+                (rest, row) = (after, row + within.matches('\n').count());
+            }
+            if row > first_row {
+                let after = rest.trim_start_matches(' ');
+                ensure!(after.is_empty() || after.starts_with(ends), unclosed());
+                joined.push((first_row, row));
+            }
+        }
+        let next = rest.find(ends).map_or(rest.len(), |end| end + 1);
+        row += usize::from(rest[..next].ends_with('\n'));
+        rest = &rest[next..];
+    }
+    if let Some((first, last)) = joined.first() {
+        eprintln!(
+            "note: rows {first} to {last} are read as one, since a cell's quotes span them (such cells: {})",
+            joined.len()
+        );
+    }
+    Ok(())
 }
 
 fn places_in<const N: usize>(
@@ -178,6 +216,19 @@ mod tests {
             ("name,Name\nvan,bus\n", "two columns are headed `name`"),
             ("name\r\nvan\r\n\r\nbus,k\r\n", "row 4: it has more cells"),
             ("\nname;public_key\n;k\n", "row 3: no name"),
+            (
+                "name,note\nvan,\"big\nbus,\n",
+                "row 2: a cell begins with a quote",
+            ),
+            (
+                "name,note\nvan,\"a \"\"b\"\"\nbus,",
+                "row 2: a cell begins with a quote",
+            ),
+            (
+                "name,note\nvan,\"big\nbus,\ncab,\"old\"\n",
+                "row 2: a cell begins with a quote",
+            ),
+            ("name,\"note\nvan,\n", "row 1: a cell begins with a quote"),
             ("PK\x03\x04name", "save it as CSV"),
         ] {
             let said = read(file.as_bytes()).unwrap_err();

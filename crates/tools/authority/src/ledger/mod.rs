@@ -5,26 +5,28 @@
 //! one shard they would fence each other's keys for ever, so the ledger gives the second its next choice of id. Commands
 //! take a name or a session id, so it also refuses to let one vehicle's name be another's id.
 
+mod lines;
+
 use std::{
     collections::{HashMap, HashSet},
     fs::{File, OpenOptions},
-    io::{BufRead, BufReader, Seek},
+    io::{self, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use api::Registration;
-use hex::FromHex;
 use wire::{Prefix, PublicKey, SessionId};
 
-use crate::{Error, Name, files};
+use self::lines::{End, UNCOMMITTED};
+use crate::{Error, Name};
 
 /// Holds the file's lock, so that two enrolments at once cannot both take a name.
 pub(crate) struct Ledger {
     path: PathBuf,
     file: File,
-    /// Of what has been committed.
-    length: u64,
+    /// Of what has been committed. Only reading shows it.
+    end: Option<End>,
     /// Whether the tables below have every line, and not only those that have been [read](Self::read).
     is_whole: bool,
     by_name: HashMap<String, SessionId>,
@@ -39,65 +41,36 @@ pub(crate) struct Ledger {
 
 /// All that a ledger, or a copy of one, lists. A session whose key was replaced has the last one.
 pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
-    let (mut entries, mut seen) = (
-        parse(path, whole_lines(&files::read(path)?))?,
-        HashSet::new(),
-    );
+    let (mut entries, mut seen) = (Vec::new(), HashSet::new());
+    lines::scan(&open_to_read(path)?, path, |line| {
+        entries.push(Registration {
+            name: line.name.into(),
+            session: line.session,
+            public_key: line.public_key,
+        });
+    })?;
     entries.reverse();
-    entries.retain(|(entry, _)| seen.insert(entry.session));
-    Ok(entries.into_iter().rev().map(|(entry, _)| entry).collect())
+    entries.retain(|entry| seen.insert(entry.session));
+    entries.reverse();
+    Ok(entries)
 }
 
 /// How many replacements of each session's key the group had counted when its last line was written.
 pub fn read_key_replacements(path: &Path) -> Result<HashMap<SessionId, u8>, Error> {
-    let entries = parse(path, whole_lines(&files::read(path)?))?.into_iter();
-    Ok(entries.map(|(it, count)| (it.session, count)).collect())
+    let mut counts = HashMap::new();
+    lines::scan(&open_to_read(path)?, path, |line| {
+        counts.insert(line.session, line.replacements);
+    })?;
+    Ok(counts)
 }
 
-/// Stands for the first byte of some new lines until all of them are on the disk, so that a crash leaves all or none.
-const UNCOMMITTED: char = '\0';
-
-/// Lines that a crash has torn or left uncommitted never had their credentials handed out.
-fn whole_lines(text: &str) -> &str {
-    let text = text.split(UNCOMMITTED).next().unwrap_or(text);
-    &text[..text.rfind('\n').map_or(0, |end| end + 1)]
+fn open_to_read(path: &Path) -> Result<File, Error> {
+    File::open(path).map_err(Error::io("read", path))
 }
 
-fn parse(path: &Path, text: &str) -> Result<Vec<(Registration, u8)>, Error> {
-    let entry = |(number, line)| {
-        let (name, session, public_key, replacements) = parse_line(path, number, line)?;
-        let name = name.into();
-        Ok((
-            Registration {
-                name,
-                session,
-                public_key,
-            },
-            replacements,
-        ))
-    };
-    (1..).zip(text.lines()).map(entry).collect()
-}
-
-fn parse_line<'a>(
-    path: &Path,
-    number: u64,
-    line: &'a str,
-) -> Result<(&'a str, SessionId, PublicKey, u8), Error> {
-    let fields = || {
-        let (name, rest) = line.split_once(',')?;
-        let (session, rest) = rest.split_once(',')?;
-        let (public_key, replacements) = rest.split_once(',').unwrap_or((rest, "0"));
-        let public_key = PublicKey(FromHex::from_hex(public_key).ok()?);
-        Some((
-            name,
-            session.parse().ok()?,
-            public_key,
-            replacements.parse().ok()?,
-        ))
-    };
-    let why = || format!("line {number} is not `name,session,public key`");
-    fields().ok_or_else(|| Error::invalid(path, why()))
+/// Where the unfinished lines of the ledger at `path` are kept, once others have taken their place.
+fn set_aside_in(path: &Path) -> PathBuf {
+    path.with_added_extension("unfinished")
 }
 
 /// The lines that a caller needs. To keep all of 25 million would take gigabytes.
@@ -119,18 +92,30 @@ impl Ledger {
             .truncate(false)
             .open(path)
             .and_then(|file| file.lock().map(|()| file));
+        Ok(Self::unread(path, opened.map_err(Error::io("open", path))?))
+    }
+
+    /// For a look-up, which cannot write to the file.
+    pub(crate) fn consult(path: &Path, about: About<'_>) -> Result<Self, Error> {
+        let file = open_to_read(path)?;
+        file.lock_shared().map_err(Error::io("lock", path))?;
+        let mut ledger = Self::unread(path, file);
+        ledger.read(about).map(|()| ledger)
+    }
+
+    fn unread(path: &Path, file: File) -> Self {
         let (by_name, sessions, names_like_ids, chosen, unwritten) = Default::default();
-        Ok(Self {
+        Self {
             path: path.into(),
-            file: opened.map_err(Error::io("open", path))?,
-            length: 0,
+            file,
+            end: None,
             is_whole: false,
             by_name,
             sessions,
             names_like_ids,
             chosen,
             unwritten,
-        })
+        }
     }
 
     pub(crate) fn open(path: &Path, about: About<'_>) -> Result<Self, Error> {
@@ -138,7 +123,7 @@ impl Ledger {
         ledger.read(about).map(|()| ledger)
     }
 
-    /// Checks every line, and drops any that a crash left unfinished. Call it before asking anything.
+    /// Checks every line. Call it before asking anything.
     pub(crate) fn read(&mut self, about: About<'_>) -> Result<(), Error> {
         let ids = match about {
             _ if self.is_whole => return Ok(()),
@@ -161,23 +146,15 @@ impl Ledger {
         };
         let path = self.path.clone();
         let failed = |cause| Error::io("read", &path)(cause);
-        let mut file = BufReader::with_capacity(1 << 20, self.file.try_clone().map_err(failed)?);
+        let mut file = self.file.try_clone().map_err(failed)?;
         file.rewind().map_err(failed)?;
-        let (mut line, mut length) = (String::new(), 0);
-        for number in 1.. {
-            line.clear();
-            file.read_line(&mut line).map_err(failed)?;
-            let Some(whole) = whole_lines(&line).lines().next() else {
-                break;
-            };
-            let (name, session, ..) = parse_line(&path, number, whole)?;
-            if is_wanted(name, session) {
-                self.index(name.into(), session);
+        let end = lines::scan(&file, &path, |line| {
+            if is_wanted(line.name, line.session) {
+                self.index(line.name.into(), line.session);
             }
-            length += line.len() as u64;
-        }
-        (self.length, self.is_whole) = (length, matches!(about, About::All));
-        self.file.set_len(length).map_err(Error::io("write", &path))
+        })?;
+        (self.end, self.is_whole) = (Some(end), matches!(about, About::All));
+        Ok(())
     }
 
     fn index(&mut self, name: String, session: SessionId) {
@@ -263,27 +240,45 @@ impl Ledger {
         mut self,
         hand_out: impl FnOnce() -> Result<(), E>,
     ) -> Result<(), E> {
-        // Only reading it shows where it ends.
-        if self.length == 0 {
+        if self.end.is_none() {
             self.read(About::Session(SessionId(0)))?;
         }
         let Some((&first, rest)) = self.unwritten.as_bytes().split_first() else {
             return hand_out();
         };
+        let length = (self.prepare_to_append()).map_err(Error::io("write", &self.path))?;
         let write = |first: u8, rest: &[u8]| {
-            let written = (self.file.write_all_at(&[first], self.length))
-                .and_then(|()| self.file.write_all_at(rest, self.length + 1))
+            let written = (self.file.write_all_at(&[first], length))
+                .and_then(|()| self.file.write_all_at(rest, length + 1))
                 .and_then(|()| self.file.sync_data());
             written.map_err(|cause| E::from(Error::io("write", &self.path)(cause)))
         };
-        let outcome = write(UNCOMMITTED as u8, rest)
+        let outcome = write(UNCOMMITTED, rest)
             .and_then(|()| write(first, &[]))
             .and_then(|()| hand_out());
         if outcome.is_err() {
-            let undone = (self.file.set_len(self.length)).and_then(|()| self.file.sync_data());
+            let undone = (self.file.set_len(length)).and_then(|()| self.file.sync_data());
             undone.map_err(Error::io("take the new lines out of", &self.path))?;
         }
         outcome
+    }
+
+    /// Sets any unfinished lines aside, and ends the last one that counts. Returns the file's length.
+    fn prepare_to_append(&self) -> io::Result<u64> {
+        let (mut file, end) = (&self.file, self.end.expect("it has been read"));
+        if file.metadata()?.len() > end.length {
+            let aside = set_aside_in(&self.path);
+            let mut aside = File::options().create(true).append(true).open(aside)?;
+            file.seek(SeekFrom::Start(end.length))?;
+            io::copy(&mut file, &mut aside)?;
+            aside.sync_all()?;
+            file.set_len(end.length)?;
+        }
+        if end.lacks_line_end {
+            file.write_all_at(b"\n", end.length)?;
+            file.sync_data()?;
+        }
+        Ok(end.length + u64::from(end.lacks_line_end))
     }
 }
 
@@ -386,22 +381,26 @@ mod tests {
 
     #[test]
     fn a_batch_that_a_crash_has_cut_short_is_forgotten_with_its_whole_lines() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let file = tempfile::NamedTempFile::new_in(&folder).unwrap();
         enter(file.path(), "van", 1);
         let length = file.as_file().metadata().unwrap().len();
         enter(file.path(), "bike", 2);
         enter(file.path(), "bus", 3);
-        let uncommitted = [UNCOMMITTED as u8];
+        let uncommitted = [UNCOMMITTED];
         file.as_file().write_all_at(&uncommitted, length).unwrap();
 
         assert_eq!(read_ledger(file.path()).unwrap().len(), 1);
         enter(file.path(), "bus", 3);
         assert_eq!(read_ledger(file.path()).unwrap().len(), 2);
+        let aside = std::fs::read_to_string(set_aside_in(file.path())).unwrap();
+        assert!(aside.starts_with("\0ike,") && aside.contains("\nbus,"));
     }
 
     #[test]
     fn a_torn_last_line_is_forgotten() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let file = tempfile::NamedTempFile::new_in(&folder).unwrap();
         enter(file.path(), "van", 1);
         OpenOptions::new()
             .append(true)
@@ -417,5 +416,51 @@ mod tests {
                 .session(&name("bike")),
             Some(SessionId(2))
         );
+    }
+
+    #[test]
+    fn a_ledger_keeps_every_row_however_an_editor_saves_it() {
+        let rows = [("van", 1), ("bike", 2)]
+            .map(|(name, id)| format!("{name},{},{}", SessionId(id), hex::encode(KEY.0)));
+        for text in [
+            rows.join("\n"),
+            rows.join("\r"),
+            format!("\u{feff}{}\r\n\r\n", rows.join("\r\n")),
+            format!("{},\n", rows.join(",\n,,,\n")).replace(',', ";"),
+            format!("\"{}\"", rows.join("\"\n\"").replace(',', "\",\"")),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, &text).unwrap();
+
+            let ledger = Ledger::consult(file.path(), About::All).unwrap();
+            assert_eq!(
+                ledger.session(&name("bike")),
+                Some(SessionId(2)),
+                "{text:?}"
+            );
+            drop(ledger);
+            assert_eq!(std::fs::read_to_string(&file).unwrap(), text);
+
+            enter(file.path(), "bus", 3);
+            let names = read_ledger(file.path())
+                .unwrap()
+                .into_iter()
+                .map(|it| it.name);
+            assert_eq!(Vec::from_iter(names), ["van", "bike", "bus"], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_zero_byte_within_a_line_is_refused_and_costs_no_row() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        enter(file.path(), "van", 1);
+        enter(file.path(), "bike", 2);
+        file.as_file().write_all_at(&[0], 1).unwrap();
+        let before = std::fs::read(&file).unwrap();
+
+        let said = read_ledger(file.path()).unwrap_err().to_string();
+        assert!(said.contains("line 1 is not"), "{said}");
+        assert!(Ledger::open(file.path(), About::All).is_err());
+        assert_eq!(std::fs::read(&file).unwrap(), before);
     }
 }

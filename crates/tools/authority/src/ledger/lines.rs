@@ -1,0 +1,98 @@
+//! Reading a ledger's lines, as we wrote them or as an editor or a spreadsheet has saved them since.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Write},
+    path::Path,
+    sync::Once,
+};
+
+use hex::FromHex;
+use wire::{PublicKey, SessionId};
+
+use crate::Error;
+
+/// Stands for the first byte of some new lines until all of them are on the disk, so that a crash leaves all or none.
+pub(super) const UNCOMMITTED: u8 = 0;
+const SEPARATORS: [char; 3] = [',', ';', '\t'];
+
+pub(super) struct Line<'a> {
+    pub name: &'a str,
+    pub session: SessionId,
+    pub public_key: PublicKey,
+    pub replacements: u8,
+}
+
+/// Where the lines that count end. Whatever follows never had its credentials handed out.
+#[derive(Clone, Copy, Default)]
+pub(super) struct End {
+    pub length: u64,
+    pub lacks_line_end: bool,
+}
+
+/// Gives `take` each line that counts. Any other line is an error, unless it is empty or an enrolment left it unfinished.
+pub(super) fn scan(file: &File, path: &Path, mut take: impl FnMut(Line<'_>)) -> Result<End, Error> {
+    let mut file = BufReader::with_capacity(1 << 20, file);
+    let (mut bytes, mut number, mut end) = (Vec::new(), 0, End::default());
+    let failed = |cause| Error::io("read", path)(cause);
+    while file.read_until(b'\n', &mut bytes).map_err(failed)? > 0 {
+        for line in bytes.chunk_by(|&byte, &next| byte != b'\r' || next == b'\n') {
+            number += 1;
+            let lacks_line_end = !matches!(line.last(), Some(b'\n' | b'\r'));
+            let text = str::from_utf8(line).ok();
+            match text.and_then(parse) {
+                Some(entry) => take(entry),
+                None if text.is_some_and(|it| cells(it).all(str::is_empty)) => {}
+                None if line[0] == UNCOMMITTED || lacks_line_end => {
+                    note_unfinished(path, number);
+                    return Ok(end);
+                }
+                None => {
+                    let why = format!(
+                        "line {number} is not `name,session,public key` in UTF-8; mend it, or take it from a backup"
+                    );
+                    return Err(Error::invalid(path, why));
+                }
+            }
+            end = End {
+                length: end.length + line.len() as u64,
+                lacks_line_end,
+            };
+        }
+        bytes.clear();
+    }
+    Ok(end)
+}
+
+fn cells(line: &str) -> impl Iterator<Item = &str> {
+    let cells = line.split(SEPARATORS);
+    cells.map(|it| it.trim_matches([' ', '"', '\r', '\n', '\u{feff}']))
+}
+
+fn parse(line: &str) -> Option<Line<'_>> {
+    let mut cells = cells(line);
+    let entry = Line {
+        name: cells.next().filter(|it| !it.contains('\0'))?,
+        session: cells.next()?.parse().ok()?,
+        public_key: PublicKey(FromHex::from_hex(cells.next()?).ok()?),
+        replacements: match cells.next() {
+            None | Some("") => 0,
+            Some(count) => count.parse().ok()?,
+        },
+    };
+    cells.all(str::is_empty).then_some(entry)
+}
+
+/// Damage to a line's first byte looks just like a crash, so the operator is told. A command may read the file many times.
+fn note_unfinished(path: &Path, number: u64) {
+    static NOTED: Once = Once::new();
+    NOTED.call_once(|| {
+        let note = format!(
+            "note: {} is read only up to line {number}, where an enrolment that has not finished seems to begin. \
+             If the vehicles from there on do have credentials, mend that line. Otherwise the next enrolment moves them to {}",
+            path.display(),
+            super::set_aside_in(path).display()
+        );
+        writeln!(io::stderr(), "{note}").ok();
+    });
+}
