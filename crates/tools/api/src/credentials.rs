@@ -106,6 +106,11 @@ impl Credentials {
         &self.holder.identity
     }
 
+    /// The id of the one group whose servers the holder believes. See [`GROUP_FILE`].
+    pub fn group(&self) -> u64 {
+        self.group
+    }
+
     /// All that the certificate's chain says.
     pub fn holder(&self) -> &Holder {
         &self.holder

@@ -85,6 +85,7 @@ pub fn reach(authority: &mut Authority, target: &Target, paths: &Paths) -> anyho
 /// then read as a [visitor](Authority::visitor) that the root in `key_file` certifies. It fails with
 /// [`Stranger`] if the copy is too old even to trust the servers.
 pub fn look(target: &Target, paths: &Paths, key_file: &Path) -> anyhow::Result<Option<Group>> {
+    target.check_is_one_group(paths)?;
     let Ok(mut group) = target.connect(paths) else {
         return Ok(None);
     };

@@ -46,30 +46,16 @@ enum Verb {
         risks: Risks,
         #[command(flatten)]
         consent: Consent,
-        #[command(flatten)]
-        target: Target,
     },
     /// Stop changing the store's history, so that it can be copied. It is still read, and new history stays local
-    Pause {
-        #[command(flatten)]
-        target: Target,
-    },
+    Pause,
     /// Do without an archive. This is refused while it holds any history
-    Off {
-        #[command(flatten)]
-        target: Target,
-    },
+    Off,
 }
 
 impl Archive {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let target = match &self.verb {
-            Some(Verb::Set { target, .. } | Verb::Pause { target } | Verb::Off { target }) => {
-                target
-            }
-            None => &self.target,
-        };
-        let group = &mut target.connect(paths)?;
+        let group = &mut self.target.connect(paths)?;
         group.put_off_the_outdated();
         match &self.verb {
             None => {}
@@ -79,7 +65,6 @@ impl Archive {
                 after,
                 risks,
                 consent,
-                ..
             }) => set(
                 group,
                 paths,
@@ -89,8 +74,8 @@ impl Archive {
                 risks,
                 consent,
             )?,
-            Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
-            Some(Verb::Off { .. }) => archiving::turn_off(group, paths)?,
+            Some(Verb::Pause) => drop(archiving::pause(group)?),
+            Some(Verb::Off) => archiving::turn_off(group, paths)?,
         }
         match Overview::gather(group, paths)?.archive_line() {
             Some(line) => println!("{line}"),

@@ -307,6 +307,7 @@ fn check_is_free(folder: &Path, holder: &Identity) -> anyhow::Result<()> {
 
 impl List {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        self.target.check_is_one_group(paths)?;
         let in_group = self
             .target
             .connect(paths)

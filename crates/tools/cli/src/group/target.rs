@@ -7,31 +7,40 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::bail;
-use api::Credentials;
+use anyhow::{bail, ensure};
+use api::{Credentials, Identity};
 use authority::Paths;
 use directory::{Member, ServerId};
 
 use super::Group;
 use crate::text;
 
+const CREDENTIALS_VARIABLE: &str = "WRENFIELD_CREDENTIALS";
+
 /// The flags of every command that calls the API.
+// They are global, so that a command which has verbs takes them on either side of the verb.
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Reaching the group")]
 pub struct Target {
     /// Ask only this server, by id or name [default: any that answers]
-    #[arg(long = "server", value_name = "SERVER", conflicts_with = "api")]
+    #[arg(
+        long = "server",
+        value_name = "SERVER",
+        conflicts_with = "api",
+        global = true
+    )]
     only: Option<String>,
     /// Ask these servers, rather than those that the group's directory lists
     #[arg(
         long,
         value_name = "HOST:PORT,...",
         value_delimiter = ',',
-        env = "WRENFIELD_API"
+        env = "WRENFIELD_API",
+        global = true
     )]
     api: Vec<String>,
     /// A folder with root.pem, cert.pem and key.pem [default: admin/ in the group's directory]
-    #[arg(long, value_name = "DIR", env = "WRENFIELD_CREDENTIALS")]
+    #[arg(long, value_name = "DIR", env = CREDENTIALS_VARIABLE, global = true)]
     credentials: Option<PathBuf>,
 }
 
@@ -49,7 +58,37 @@ impl Target {
         }
     }
 
+    /// Fails if the credentials lead to another group than the one whose files are in `paths`, since a command would
+    /// then change one group and note that in the other's records. Either may be missing.
+    pub fn check_is_one_group(&self, paths: &Paths) -> anyhow::Result<()> {
+        let folder = self.credentials(paths);
+        let (Ok(credentials), Ok(founding)) =
+            (Credentials::load(&folder), paths.read_founding_file())
+        else {
+            return Ok(());
+        };
+        let is_excused = match credentials.identity() {
+            Identity::Admin(_) => false,
+            // They change nothing.
+            Identity::Reader(_) | Identity::Scraper(_) => true,
+            // After a restore they go on beside the files that they had.
+            _ => credentials.holder().group == founding.group,
+        };
+        ensure!(
+            credentials.group() == founding.group || is_excused,
+            "{} was made for group {:016x}, and the credentials in {} are for group {:016x}, so nothing was changed. \
+             Give --dir and --credentials of one group: after a restore, those that it wrote. If that group has no \
+             directory on this machine, give an empty one, and --api",
+            paths.dir().display(),
+            founding.group,
+            folder.display(),
+            credentials.group()
+        );
+        Ok(())
+    }
+
     pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
+        self.check_is_one_group(paths)?;
         let mut addresses = self.api.clone();
         if addresses.is_empty() {
             let mut members = local_members(paths)?;
@@ -87,6 +126,10 @@ impl TargetOrServer {
         let Some(file) = &self.config else {
             return self.target.connect(paths);
         };
+        ensure!(
+            self.target.credentials == std::env::var_os(CREDENTIALS_VARIABLE).map(PathBuf::from),
+            "--config asks with the server's own credentials; leave out that or --credentials"
+        );
         let config = daemon::Config::load(file)?;
         let founding = daemon::read_founding_file(&config.founding_file)?;
         let initial_voters = founding.layout.servers().filter(|(id, _)| *id != config.id);
