@@ -35,6 +35,8 @@ pub struct Salvage {
     pub copies: Vec<Object>,
     /// Objects that the backup names, and the store does not have.
     pub missing: Vec<Object>,
+    /// Objects that were garbled in the store, and have been copied as they are.
+    pub damaged: Vec<Object>,
     /// Its first local segments, as they have been written again from the disks.
     pub refilled: Vec<Segment>,
 }
@@ -215,7 +217,9 @@ impl Tree<'_> {
         parent: Option<ShardId>,
     ) -> Result<(), RestoreError> {
         let mut node = match (self.salvage.get(&id), parent) {
-            (Some(it), _) => read(&it.backup).refilled_with(&it.refilled),
+            (Some(it), _) => read(&it.backup)
+                .refilled_with(&it.refilled)
+                .lacking(it.missing.iter().chain(&it.damaged)),
             (None, Some(parent)) => self.nodes[&parent].0.child(parent, id, bucket),
             (None, None) => Restored::empty(id),
         };

@@ -52,14 +52,13 @@ impl Refill {
             timeline, manifest, ..
         } = State::at(&base.checkpoint);
         let positions_of = |it: SegmentId| timeline.start_of(it.first)..timeline.end_of(it.last);
-        let is_on_a_disk = |Range { start, end }: Range<GroupTime>| {
-            (self.holdings.iter())
-                .any(|it| start.max(it.positions.start) < end.min(it.positions.end))
-        };
-        let lacking = missing.iter().map(|it| it.id.segment);
-        let mendable = lacking.filter(|it| is_on_a_disk(positions_of(*it)));
+        let might_mend = self.might_mend(base);
+        let mendable = missing.iter().filter(move |it| might_mend(**it));
         let first_local = manifest.first_local();
-        let first = mendable.map(|it| it.first).min().unwrap_or(first_local);
+        let first = mendable
+            .map(|it| it.id.segment.first)
+            .min()
+            .unwrap_or(first_local);
         for segment in manifest.overlapping(first..first_local).iter() {
             self.holdings.push(Holding {
                 positions: positions_of(segment.id),
@@ -73,6 +72,27 @@ impl Refill {
         let until = until.max(timeline.start_of(first_local));
         self.wanted = local_segments(&State::at(&base.checkpoint));
         self.wanted.retain(|(_, positions)| positions.end <= until);
+    }
+
+    /// Tells whether some holding has positions of one of `base`'s objects.
+    pub fn might_mend<'a>(&'a self, base: &Backup) -> impl Fn(Object) -> bool + use<'a> {
+        let timeline = State::at(&base.checkpoint).timeline;
+        move |object| {
+            let SegmentId { first, last, .. } = object.id.segment;
+            let (start, end) = (timeline.start_of(first), timeline.end_of(last));
+            (self.holdings.iter())
+                .any(|it| start.max(it.positions.start) < end.min(it.positions.end))
+        }
+    }
+
+    /// The old group's archived segment that has just this id and these positions.
+    pub fn stored(&self, id: SegmentId, positions: &Range<GroupTime>) -> Option<Segment> {
+        self.holdings.iter().rev().find_map(|it| match it.place {
+            Place::Store(segment) if segment.id == id && it.positions == *positions => {
+                Some(segment)
+            }
+            _ => None,
+        })
     }
 
     /// Opens enough holdings to cover `positions`, in order. `None` if those that open leave a gap.

@@ -28,6 +28,9 @@ pub struct Replayed {
     /// The reports from here on are in `entries`.
     pub(super) logged_from: GroupTime,
     pub(super) entries: Vec<Drafted>,
+    /// The entries of a log that begins later than the checkpoint ends, with their indexes. They cannot be applied.
+    pub(super) beyond_a_gap: Vec<(u64, Bytes)>,
+    has_a_gap: bool,
     /// The segments that it has listed since its checkpoint, with their positions.
     pub(super) segments: Vec<(Segment, Range<GroupTime>)>,
     /// The entries up to this one are known to be committed.
@@ -103,6 +106,14 @@ impl Replayed {
             entries.push(Drafted { at, time, bytes });
         }
         segments.extend(local_segments(&state));
+        let has_a_gap = (log.entries.first())
+            .map_or(log.hard_state.commit > checkpointed.index, |it| {
+                it.index > checkpointed.index + 1
+            });
+        let beyond_a_gap = (log.entries.iter().filter(|_| has_a_gap))
+            .filter_map(|it| Some((it.index, decompress(replication::proposal_in(it)?)?)))
+            .filter(|(_, entry)| is_readable(entry))
+            .collect();
         let placement = group.layout.placement(LogId::Shard(shard))?;
         (state.stage != Stage::Importing && state.time > GroupTime(0)).then(|| Self {
             checkpoint: Checkpoint {
@@ -111,6 +122,8 @@ impl Replayed {
                 ..memtable.as_if_flushed(checkpoint).make_quietly()
             },
             ended_nothing_after,
+            beyond_a_gap,
+            has_a_gap,
             committed,
             server,
             heard_term: log.hard_state.term,
@@ -124,6 +137,11 @@ impl Replayed {
             segments,
             last_term,
         })
+    }
+
+    /// Whether its checkpoint is older than its log needs, as when a running server flushes while it is being copied.
+    pub fn has_a_gap(&self) -> bool {
+        self.has_a_gap
     }
 
     /// Its last entry that a leader drafted.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{Cut, Milestone, SPARE_REPLICAS, Stretch};
+use directory::{Cut, Milestone, SPARE_REPLICAS, Segment, Stretch};
 use keys::GroupTime;
 use wire::ShardId;
 
@@ -32,6 +32,9 @@ pub fn merge(
     let state = State::at(&base.checkpoint);
     let mut restored = super::read(&base);
 
+    // The root key has accepted the loss of earlier stretches, but their endings count until the base has repeated them.
+    let (history, recoveries) = stretch(&state, &base.group);
+    let repeated_before = (history, recoveries.min(state.ledger.endings_repeated));
     let mut ended = Vec::new();
     let others = replicas.iter().map(|it| {
         (
@@ -46,8 +49,7 @@ pub fn merge(
     let outdone =
         outdone.map(|(state, it)| (state, &it.group, &it.checkpoint, GroupTime(u64::MAX)));
     for (theirs, group, sessions, ended_nothing_after) in others.chain(outdone) {
-        // The root key has accepted the loss of an earlier stretch, whose endings have been repeated since.
-        if stretch(theirs, group) < stretch(&state, &base.group) {
+        if stretch(theirs, group) < repeated_before {
             continue;
         }
         let forked_at = parting(theirs, &state).filter(|it| *it <= theirs.time);
@@ -56,6 +58,11 @@ pub fn merge(
             ended.extend(restored.take_endings_of(theirs, sessions));
         }
         forked_at.inspect(|at| restored.lose_the_dates_at(theirs, *at..after(theirs.time)));
+    }
+    for replica in replicas {
+        if stretch(&replica.state, &replica.group) >= repeated_before {
+            ended.extend(restored.take_endings_in(&replica.beyond_a_gap));
+        }
     }
     restored.doubt_every_blackout();
 
@@ -67,6 +74,11 @@ pub fn merge(
         commits.extend(commits_in(&replica.state, replica.committed, &state));
     }
     let mut holdings = Vec::new();
+    if let Some((theirs, backup)) = &stored
+        && stretch(theirs, &backup.group) < stretch(&state, &base.group)
+    {
+        holdings.extend(archived_by(theirs, &state));
+    }
     let mut ends = BTreeSet::new();
     for replica in replicas {
         let end = match chosen.is_some_and(|it| it.disk == replica.disk) {
@@ -235,6 +247,34 @@ fn is_on_most_voters(at: Milestone, time: GroupTime, replicas: &[Replayed]) -> b
         let servers = BTreeSet::from_iter(agreeing.map(|it| it.server));
         holders.difference(&servers).count() <= SPARE_REPLICAS
     })
+}
+
+/// What a history that the `base` was cut from had archived of the segments that they share. The base may list those as
+/// local or lost, since it adopts or salvages them only once it has enough servers.
+fn archived_by(lost: &State, base: &State) -> Vec<Holding> {
+    let cuts = base.manifest.cuts.iter();
+    let later_cuts = cuts.filter(|it| !lost.manifest.cuts.contains(it));
+    let settled = later_cuts.map(|it| it.settled).min().unwrap_or(0);
+    let limit = limit_of(lost, base);
+    // An object may go on beyond the cut, so it must not be read for a segment that does.
+    let shared_until = (base.manifest.segments().iter())
+        .filter(|it| it.id.last < settled)
+        .map(|it| base.timeline.end_of(it.id.last))
+        .filter(|end| *end <= limit)
+        .max()
+        .unwrap_or_default();
+    let State {
+        manifest, timeline, ..
+    } = lost;
+    let is_whole = |it: &Segment| manifest.lost_reports_in(it.id.flushes()).next().is_none();
+    (manifest.segments().iter())
+        .filter(|it| it.archived.is_some() && is_whole(it) && !base.manifest.is_archived(it.id))
+        .map(|it| Holding {
+            positions: timeline.start_of(it.id.first)
+                ..timeline.end_of(it.id.last).min(shared_until),
+            place: Place::Store(*it),
+        })
+        .collect()
 }
 
 fn holdings_of(replica: &Replayed, base: &State, end: GroupTime) -> impl Iterator<Item = Holding> {

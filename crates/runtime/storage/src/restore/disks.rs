@@ -141,6 +141,9 @@ impl StoppedDisk {
                 &saved,
                 record.clone(),
             );
+            if replica.as_ref().is_some_and(Replayed::has_a_gap) {
+                unusable.push(log);
+            }
             replicas.extend(replica.map(|it| (shard, it)));
         }
         let damaged = self.damage(unusable)?;
@@ -180,19 +183,25 @@ pub fn refill(
         // The new group names its own, and no server holds any of an archived segment.
         let holders = Holders::among([ServerId(0); _], Default::default(), None);
         segment.durable = Some(Durable { parts, holders });
-        for piece in (Pieces::PARTS - listed.lost).iter() {
+        // Another source may have a part that the base has given up.
+        if !positions.is_empty() {
+            segment.lost = Pieces::default();
+        }
+        for piece in (Pieces::PARTS - segment.lost).iter() {
             let id = PieceId {
                 segment: segment.id,
                 piece,
             };
             let inputs = refill.cover(positions, |it| reader.open(it, id))?;
-            let Some((bytes, description)) =
-                inputs.and_then(|it| reader.merge(&it, positions, id).ok())
-            else {
+            let made = match inputs.and_then(|it| reader.merge(&it, positions, id).ok()) {
+                Some((bytes, description)) => Some((xxh3_64(&bytes), description, bytes)),
+                None => reader.as_stored(refill, positions, id)?,
+            };
+            let Some((checksum, description, bytes)) = made else {
                 segment.lost = segment.lost | piece.into();
                 continue;
             };
-            (parts[piece.index()], checksums[piece.index()]) = (description, xxh3_64(&bytes));
+            (parts[piece.index()], checksums[piece.index()]) = (description, checksum);
             segment.durable = Some(Durable { parts, holders });
             let (object, length) = segment.object(piece).expect("it is not lost");
             upload(store, &object.path(to, shard), &bytes)?;
@@ -269,6 +278,27 @@ impl Reader<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// The old group's object for just that part, with the checksum and description that it should have. One that is damaged
+    /// and cannot be mended is worth having, since the rest of it can be read.
+    fn as_stored(
+        &self,
+        refill: &Refill,
+        positions: &Range<GroupTime>,
+        id: PieceId,
+    ) -> Result<Option<(u64, Description, Vec<u8>)>, Error> {
+        let listed = (refill.stored(id.segment, positions))
+            .and_then(|it| Some((it.object(id.piece)?, it.archived?, it.durable?.parts)));
+        let Some(((object, length), checksums, parts)) = listed else {
+            return Ok(None);
+        };
+        let bytes = match self.store.read_whole(&object.path(self.group, self.shard)) {
+            Err(Error::Missing(_)) => return Ok(None),
+            found => found?,
+        };
+        let part = id.piece.index();
+        Ok((bytes.len() as u64 == length).then_some((checksums[part], parts[part], bytes)))
     }
 
     fn checked(&self, disk: &StoppedDisk, id: PieceId) -> Option<(Source<'static>, Description)> {

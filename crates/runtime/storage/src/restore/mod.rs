@@ -10,9 +10,12 @@ use std::{
 };
 
 use archive::{Error, Store};
-use directory::{LogId, Object, PieceId};
+use directory::{LogId, Object, PieceId, Pieces};
 use segments::{create_folder, sync_folder};
-use server::{Backup, Checkpoint, restore::Salvage};
+use server::{
+    Backup, Checkpoint,
+    restore::{Refill, Salvage},
+};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,11 +36,12 @@ use crate::{
 const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
 pub const PING_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The objects that `backup` names and that the store lacks, or has cut short, for [`server::restore::Refill::plan`].
+/// The objects that `backup` names and that the store lacks, or has cut short, for [`Refill::plan`]. Those that
+/// `refill` might mend are read, and count too if they are garbled.
 ///
 /// One that a lost purge has replaced is mended by the new group, from that version. It must keep its flushes' numbers for
 /// that, so none before it is given.
-pub fn missing(store: &Store, backup: &Backup) -> Result<Vec<Object>, Error> {
+pub fn missing(store: &Store, backup: &Backup, refill: &Refill) -> Result<Vec<Object>, Error> {
     let listed = store.list(&Object::folder(backup.group.id, backup.shard))?;
     let mut by_flush = BTreeMap::<_, Vec<_>>::new();
     for it in listed {
@@ -46,24 +50,58 @@ pub fn missing(store: &Store, backup: &Backup) -> Result<Vec<Object>, Error> {
         }
     }
     let mut missing = Vec::new();
-    for (object, bytes) in backup.manifest().expect("it was read").objects() {
+    let (group, shard) = (backup.group.id, backup.shard);
+    let manifest = backup.manifest().expect("it was read");
+    let might_mend = refill.might_mend(backup);
+    for (object, bytes) in manifest.objects() {
         let there = by_flush.entry(object.id.segment.last).or_default();
         let is_purged_further = |it: Object| {
             it.is_version_of(object) && it.id.segment.purged > object.id.segment.purged
         };
-        if there.contains(&(object, bytes)) {
+        if there.contains(&(object, bytes))
+            && (!might_mend(object)
+                || is_sound(
+                    store,
+                    &object.path(group, shard),
+                    manifest.checksum_of(object),
+                )?)
+        {
             continue;
         }
         missing.push(object);
         for (version, _) in there.iter().filter(|it| is_purged_further(it.0)) {
-            match store.read_whole(&vouchers::path(backup.group.id, backup.shard, *version)) {
-                // Nobody has read it back, so nothing would be made from it.
-                Err(Error::Missing(_)) => {}
-                voucher => voucher.map(|_| missing.clear())?,
+            if vouchers::is_as_vouched(store, group, shard, *version)? {
+                missing.clear();
             }
         }
     }
     Ok(missing)
+}
+
+fn is_sound(store: &Store, path: &str, checksum: Option<u64>) -> Result<bool, Error> {
+    match store.checksum(path, drop) {
+        Err(Error::Missing(_)) => Ok(false),
+        found => Ok(Some(found?) == checksum),
+    }
+}
+
+/// Reads every object that has been copied or written for the group `to`, and returns those that differ from their
+/// checksums, as their originals did. One that has gone since is an error.
+pub fn read_back(store: &Store, to: u64, salvage: &Salvage) -> Result<Vec<Object>, Error> {
+    let manifest = salvage.backup.manifest().expect("it was read");
+    let copied = (salvage.copies.iter())
+        .filter_map(|it| Some((*it, manifest.segment_of(it.id.segment.last)?)));
+    let written = salvage.refilled.iter().flat_map(|segment| {
+        (Pieces::PARTS.iter()).filter_map(move |part| Some((segment.object(part)?.0, segment)))
+    });
+    let mut damaged = Vec::new();
+    for (object, segment) in copied.chain(written) {
+        let found = store.checksum(&object.path(to, salvage.backup.shard), drop)?;
+        if Some(found) != segment.archived.map(|it| it[object.id.piece.index()]) {
+            damaged.push(object);
+        }
+    }
+    Ok(damaged)
 }
 
 /// Copies the objects that `backup` names to the group `to`, unless they are there, and reads every copy back.
@@ -95,6 +133,7 @@ pub fn salvage(
                 backup,
                 copies,
                 missing,
+                damaged: Vec::new(),
                 refilled: Vec::new(),
             });
         }
@@ -116,6 +155,7 @@ pub fn salvage(
                     backup,
                     copies,
                     missing,
+                    damaged: Vec::new(),
                     refilled: Vec::new(),
                 });
             }
@@ -242,7 +282,7 @@ impl<'a> Copier<'a> {
     }
 
     /// The old group may have had yet to mend objects that a lost purge had replaced. The new one then does that.
-    /// Returns those of which there is no version that has a voucher.
+    /// Returns those of which there is no version that is as its voucher says.
     fn copy_other_versions(&mut self, mut missing: Vec<Object>) -> Result<Vec<Object>, Error> {
         let listed = self.store.list(&Object::folder(self.from, self.shard))?;
         let there = Vec::from_iter(listed.iter().filter_map(|it| Object::from_name(&it.name)));
@@ -257,7 +297,9 @@ impl<'a> Copier<'a> {
                         (self.store).put(&vouchers::path(self.to, self.shard, copy), &voucher?)?
                     }
                 }
-                missing.retain(|it| !(absent.contains(it) && version.is_version_of(*it)));
+                if vouchers::is_as_vouched(self.store, self.to, self.shard, copy)? {
+                    missing.retain(|it| !(absent.contains(it) && version.is_version_of(*it)));
+                }
             }
         }
         Ok(missing)

@@ -9,8 +9,10 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use directory::{
-    Bucket, Child, Directory, GivenUp, LogPosition, Milestone, Object, REPLICAS, Segment, ServerId,
+    Bucket, Child, Directory, GivenUp, LogPosition, Milestone, Object, Piece, Pieces, REPLICAS,
+    Segment, SegmentId, ServerId,
 };
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
@@ -19,7 +21,7 @@ use wire::{SessionId, ShardId};
 
 use super::{
     Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown,
-    entry::{Draft, Record},
+    entry::{Draft, Record, Records},
     mail::Change,
     session_snapshot,
 };
@@ -32,8 +34,10 @@ pub(crate) struct Restored {
     checkpoint: Checkpoint,
     /// The last entry of the log that it comes from. The new log goes on from there, since the manifest names entries.
     last: Milestone,
-    /// The positions of its ancestors' reports that had not been archived.
-    lost_above: Vec<Range<GroupTime>>,
+    /// The parts and positions of lost reports that its manifest does not show: its ancestors', and those of unsound objects.
+    lost_elsewhere: Vec<(Pieces, Range<GroupTime>)>,
+    /// For a child that is made from a closed parent: a position that is no later than the split.
+    split_at: Option<GroupTime>,
 }
 
 impl Restored {
@@ -42,7 +46,8 @@ impl Restored {
         Self {
             state: State::new(root),
             checkpoint: Checkpoint::default(),
-            lost_above: Vec::new(),
+            lost_elsewhere: Vec::new(),
+            split_at: None,
             last: Milestone::default(),
         }
     }
@@ -51,7 +56,8 @@ impl Restored {
         Self {
             state: State::at(checkpoint),
             checkpoint: checkpoint.clone(),
-            lost_above: Vec::new(),
+            lost_elsewhere: Vec::new(),
+            split_at: None,
             last,
         }
     }
@@ -89,7 +95,11 @@ impl Restored {
                 ),
                 ..self.checkpoint.clone()
             },
-            lost_above: Vec::new(),
+            lost_elsewhere: Vec::new(),
+            // A parent's time goes on after it has closed, and nothing records when that was.
+            split_at: (self.state.stage.children())
+                .map(|_| self.state.reports_end().min(self.state.time))
+                .or(self.split_at),
             last: Milestone::default(),
         }
     }
@@ -158,6 +168,31 @@ impl Restored {
             .collect()
     }
 
+    /// Likewise for those of a log's `entries`, with their indexes, that are later than all of ours.
+    pub fn take_endings_in(&mut self, entries: &[(u64, Bytes)]) -> Vec<SessionId> {
+        let (mut ended, mut erased) = (Vec::new(), BTreeMap::new());
+        let ours = (self.state.time, self.last.index);
+        let later = entries
+            .iter()
+            .filter_map(|(index, entry)| Records::of(entry).filter(|it| (it.time, *index) > ours));
+        for record in later.flatten() {
+            match record {
+                Record::Revoke { session } | Record::ReplaceKey { session, .. } => {
+                    ended.push(session)
+                }
+                Record::Command(super::Command::Erase { session, below, .. }) => {
+                    let known = erased.entry(session).or_default();
+                    *known = below.max(*known);
+                }
+                _ => {}
+            }
+        }
+        if !erased.is_empty() {
+            self.erase(&erased);
+        }
+        ended
+    }
+
     /// For reports that the log of `theirs` may have had at `positions`, and that no source gives.
     pub fn lose_the_dates_at(&mut self, theirs: &State, positions: Range<GroupTime>) {
         let at = positions.start.min(self.state.time);
@@ -219,6 +254,24 @@ impl Restored {
         self
     }
 
+    #[must_use]
+    pub fn lacking<'a>(mut self, objects: impl Iterator<Item = &'a Object>) -> Self {
+        for Object { id, .. } in objects {
+            let positions = self.positions_of(id.segment);
+            self.lost_elsewhere.push((id.piece.into(), positions));
+        }
+        self
+    }
+
+    fn positions_of(&self, segment: SegmentId) -> Range<GroupTime> {
+        let State {
+            timeline,
+            inherited_until,
+            ..
+        } = &self.state;
+        timeline.start_of(segment.first).max(*inherited_until)..timeline.end_of(segment.last)
+    }
+
     /// Whether this, as shard `id`, goes on from `parent` and not from a fork of that.
     pub fn is_child_of(&self, parent: &Self, id: ShardId) -> bool {
         match parent.state.stage.closed_to() {
@@ -233,11 +286,11 @@ impl Restored {
     }
 
     pub fn descend_from(&mut self, parent: &Self) {
-        self.lost_above = parent.lost().collect();
+        self.lost_elsewhere.extend(parent.lost());
     }
 
-    /// The positions of the reports that it counts, and that had not been archived.
-    fn lost(&self) -> impl Iterator<Item = Range<GroupTime>> {
+    /// The parts and positions of the reports that it counts, and that the new group may be unable to give.
+    fn lost(&self) -> impl Iterator<Item = (Pieces, Range<GroupTime>)> {
         let State {
             timeline,
             manifest,
@@ -247,11 +300,14 @@ impl Restored {
         let own = timeline
             .start_of(manifest.first_local())
             .max(*inherited_until)..timeline.end;
-        self.lost_above
+        let listed = manifest
+            .segments()
             .iter()
-            .cloned()
-            .chain([own])
-            .filter(|it| !it.is_empty())
+            .map(|it| (it.lost, self.positions_of(it.id)));
+        (self.lost_elsewhere.iter().cloned())
+            .chain(listed)
+            .chain([(Pieces::PARTS, own)])
+            .filter(|(parts, positions)| !parts.is_empty() && !positions.is_empty())
     }
 
     /// For a shard that goes on taking reports, in a group that is restored at `date`.
@@ -269,7 +325,8 @@ impl Restored {
             if session.position.next > 0
                 && lost
                     .iter()
-                    .any(|it| it.start <= *heard.end() && *heard.start() < it.end)
+                    .filter(|(parts, _)| parts.contains(Piece::of(id)))
+                    .any(|(_, it)| it.start <= *heard.end() && *heard.start() < it.end)
             {
                 session.position.hash = { session.position }.after(b"lost in a restore").hash;
                 session_snapshot::encode(
@@ -293,7 +350,10 @@ impl Restored {
             .max(GroupTime(from.0 + 1));
         state.timeline.add_reports(GroupTime(until.0 - 1));
         state.time = until;
-        state.unknown.push(Unknown::at_least(from..until, date));
+        state.unknown.push(Unknown::at_least(
+            self.split_at.unwrap_or(from)..until,
+            date,
+        ));
     }
 
     pub fn stage(&self) -> Stage {
@@ -302,7 +362,7 @@ impl Restored {
 
     /// The date up to which its sessions are known. `None` if it never had an entry.
     pub fn known_until(&self) -> Option<WallTime> {
-        self.date_of(self.state.time)
+        self.date_of(self.split_at.unwrap_or(self.state.time))
     }
 
     /// The date from which its reports were in no archive, unless it had no such report.

@@ -117,7 +117,7 @@ pub(super) fn run(
     };
     survey.tags.check(salvaged())?;
     survey.tags.check_none_has_ended(salvaged())?;
-    ask_about_what_is_lacking(args, &survey, &salvage)?;
+    let is_lacking = ask_about_what_is_lacking(args, &survey, &salvage)?;
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
     let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
@@ -154,7 +154,15 @@ pub(super) fn run(
     let dir = if args.in_place { old_dir } else { paths.dir() }.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
-    super::next_steps::print(args, (&dir, new_id), &record, &servers, restored_at);
+    let is_lacking = is_lacking || shards.values().any(|it| !it.has_backup);
+    super::next_steps::print(
+        args,
+        (&dir, new_id),
+        &record,
+        &servers,
+        restored_at,
+        is_lacking,
+    );
     Ok(())
 }
 
@@ -166,15 +174,27 @@ fn foresee(base: &Base) -> Salvage {
         backup: base.backup.clone(),
         copies: Vec::new(),
         missing: Vec::new(),
+        damaged: Vec::new(),
         refilled: wanted.map(|(it, _)| Segment { archived, ..*it }).collect(),
     }
 }
 
+/// Returns whether there was anything to ask about.
 fn ask_about_what_is_lacking(
     args: &Restore,
     survey: &Survey,
     salvage: &BTreeMap<ShardId, Salvage>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<bool> {
+    let damaged = Vec::from_iter(salvage.iter().flat_map(|(shard, it)| {
+        (it.damaged.iter()).map(move |object| format!("shard-{shard}/{object}"))
+    }));
+    if !damaged.is_empty() {
+        args.consent.ask(&format!(
+            "These objects are garbled in the store, and no disk that was given can mend them: {}. They would be kept as \
+             they are, and a query that needs a damaged page would fail. Put sound ones back, or give more disks, if you can.",
+            text::list(&damaged)
+        ))?;
+    }
     let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
     if missing > 0 {
         args.consent.ask(&format!(
@@ -184,17 +204,18 @@ fn ask_about_what_is_lacking(
     }
     let lacks_some = |(id, base): &(&ShardId, &Base)| {
         let wanted = base.refill.iter().flat_map(|it| &it.wanted);
-        (wanted.zip(&salvage[id].refilled)).any(|((listed, _), made)| listed.lost != made.lost)
+        (wanted.zip(&salvage[id].refilled))
+            .any(|((listed, _), made)| !listed.lost.contains(made.lost))
     };
     let lacking = Vec::from_iter(survey.shards.iter().filter(lacks_some).map(|it| it.0));
     if !lacking.is_empty() {
         args.consent.ask(&format!(
             "The disks lack some of the earlier reports of shards {}, which would be lost too. Any three disks of a shard's \
              five have all that it had not archived, so give more if you can, and put back any objects that the store has lost.",
-            text::list(lacking)
+            text::list(&lacking)
         ))?;
     }
-    Ok(())
+    Ok(missing > 0 || !damaged.is_empty() || !lacking.is_empty())
 }
 
 /// Servers are added and removed away from the root key. A backup's word for them may be a thief's, and lacks their
@@ -267,6 +288,17 @@ fn describe_loss(
              --from names every store, which were {}.",
             text::list(unknown),
             text::list(stores.map(|(_, url)| url))
+        );
+    }
+    let children = shards
+        .iter()
+        .filter(|(id, it)| !id.is_root() && !it.has_backup);
+    let children = Vec::from_iter(children.map(|it| it.0));
+    if !children.is_empty() {
+        loss += &format!(
+            "\nNo backup or disk has shards {}. They would be made from their parents, and lack EVERY report, revocation, \
+             replaced key and erasure since they were split off.",
+            text::list(children)
         );
     }
     let given_up = &record.layout.unsafe_recoveries.shards;
@@ -362,6 +394,7 @@ fn copy_history(
                 progress,
             )?;
         }
+        salvage.damaged = storage::restore::read_back(&store.store, to, &salvage)?;
         Ok(salvage)
     };
     let salvage =

@@ -8,13 +8,14 @@ use server::GroupRecord;
 
 use super::Restore;
 
-/// `record` is the old group's, and `servers` are the new one's.
+/// `record` is the old group's, and `servers` are the new one's. It `is_lacking` if it goes without part of the history.
 pub(super) fn print(
     args: &Restore,
     (dir, new_id): (&path::Display, u64),
     record: &GroupRecord,
     servers: &BTreeMap<ServerId, Member>,
     restored_at: WallTime,
+    is_lacking: bool,
 ) {
     let old_id = record.id;
     // No source shows that the age was not raised after it, and what expires cannot be had back.
@@ -42,10 +43,19 @@ pub(super) fn print(
         return;
     }
     println!(
-        "Keep a copy of {dir}/authority. Withdraw the old group's routes, and never use the root key on it again. \
-         Once the new one answers queries, wipe the old disks and delete group-{old_id:016x}/ from the store, \
-         since no retention or erasure reaches those."
+        "Keep a copy of {dir}/authority. Withdraw the old group's routes, and never use the root key on it again."
     );
+    if is_lacking {
+        println!(
+            "The new group lacks some history, of which the old disks and group-{old_id:016x}/ in the store may have all that \
+             is left. Keep them until you have given that up, and then destroy them, since no retention or erasure reaches those."
+        );
+    } else {
+        println!(
+            "Once the new one answers queries, wipe the old disks and delete group-{old_id:016x}/ from the store, \
+             since no retention or erasure reaches those."
+        );
+    }
     let since = humantime::format_rfc3339_millis(UNIX_EPOCH + restored_at.since(WallTime(0)));
     println!(
         "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \

@@ -167,7 +167,7 @@ impl<'a> Survey<'a> {
                 )
             })?;
             if let Some(refill) = &mut refill {
-                let missing = storage::restore::missing(&store.store, &backup);
+                let missing = storage::restore::missing(&store.store, &backup, refill);
                 refill.plan(&mut backup, &missing.with_context(|| store.url.clone())?);
             }
             anyhow::Ok((
@@ -251,7 +251,8 @@ fn replay(
     );
     if !damaged.is_empty() {
         args.consent.ask(&format!(
-            "These files are damaged or missing: {}. Any reports, revocations or erasures that only their disks have would \
+            "These files are damaged or missing: {}. A checkpoint also counts if it was copied before a flush, and its log \
+             after. Any reports, revocations or erasures that only their disks have would \
              be lost, so give sound copies or more disks if you can.",
             text::list(damaged)
         ))?;
