@@ -1,6 +1,6 @@
 # Bug 863: a restore copied a garbled object
 
-Found by a tester of restores. One flipped bit cost 50 reports that five disks had.
+Status: fixed. Found by a tester of restores. One flipped bit cost 50 reports that five disks had.
 
 **Cause.** Objects were judged by name and length.
 

@@ -1,6 +1,6 @@
 # Bug 864: a restore misdated a child with no source
 
-Found by a tester of restores. A query gave 0 of 20 reports, and exited 0.
+Status: fixed. Found by a tester of restores. A query gave 0 of 20 reports, and exited 0.
 
 **Cause.** The child took its parent's time, which goes on after the split.
 

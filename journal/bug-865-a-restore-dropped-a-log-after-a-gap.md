@@ -1,6 +1,6 @@
 # Bug 865: a restore dropped a log after a gap
 
-Found by a tester of restores. Revoked vans were served.
+Status: fixed. Found by a tester of restores. Revoked vans were served.
 
 **Cause.** A log that began after its checkpoint ended gave no entries, and was not called damage.
 

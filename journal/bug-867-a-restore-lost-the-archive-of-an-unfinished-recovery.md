@@ -1,6 +1,6 @@
 # Bug 867: a restore lost the archive of an unfinished recovery
 
-Found by a tester of restores. It lost 150 of 150 archived reports.
+Status: fixed. Found by a tester of restores. It lost 150 of 150 archived reports.
 
 **Cause.** The survivors' disks outranked the backup, whose objects they had yet to adopt.
 

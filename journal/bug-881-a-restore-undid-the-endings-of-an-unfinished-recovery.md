@@ -1,6 +1,6 @@
 # Bug 881: a restore undid the endings of an unfinished recovery
 
-Found by a tester of restores. A revoked van was served, and erased reports were given out.
+Status: fixed. Found by a tester of restores. A revoked van was served, and erased reports were given out.
 
 **Cause.** Sources from before an unsafe recovery were skipped, as if it had repeated their endings.
 

@@ -3,6 +3,7 @@
 import glob
 import os
 import shutil
+import socket
 import subprocess as sp
 import sys
 import time
@@ -72,6 +73,35 @@ def is_acknowledged(group, credentials, line="hello", patience=10):
     )
     print("send ->", done.returncode, done.stderr.strip()[-200:], flush=True)
     return done.returncode == 0
+
+
+def send_and_miss_the_acks(group, name, lines):
+    """The van sends long reports, each in a packet of its own. This yields as each is saved, and holds the rest back."""
+    host, port = group.addresses(1)[0].split(":")
+    server, link = (host, int(port)), socket.socket(type=socket.SOCK_DGRAM)
+    link.bind((host, 0))
+    link.settimeout(90)
+    arguments = group.command("send", name, "--to", "%s:%d" % link.getsockname(), "--patience", 600)
+    group.commands.append(command := sp.Popen(arguments, stdin=sp.PIPE, text=True))
+    print(*lines, sep="\n", file=command.stdin, flush=True)
+    van, packets = None, []
+    while len(packets) < len(lines):
+        datagram, sender = link.recvfrom(2048)
+        if sender == server:
+            link.sendto(datagram, van)
+        elif len(datagram) > 500:
+            packets.append(datagram)
+        else:
+            van = sender
+            link.sendto(datagram, server)
+    command.kill()
+    command.wait()
+    for line, packet in zip(lines, packets, strict=True):
+        is_saved = lambda line=line, packet=packet: (
+            link.sendto(packet, server) and line in group.query(name)[0]
+        )
+        wait_for("the report to be saved", is_saved)
+        yield
 
 
 class Group(Fleet):

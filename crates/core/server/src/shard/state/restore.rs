@@ -34,8 +34,8 @@ pub(crate) struct Restored {
     checkpoint: Checkpoint,
     /// The last entry of the log that it comes from. The new log goes on from there, since the manifest names entries.
     last: Milestone,
-    /// The parts and positions of lost reports that its manifest does not show: its ancestors', and those of unsound objects.
-    lost_elsewhere: Vec<(Pieces, Range<GroupTime>)>,
+    /// The parts and positions of the segments that no source has sound, and of all that its ancestors have lost.
+    newly_lost: Vec<(Pieces, Range<GroupTime>)>,
     /// For a child that is made from a closed parent: a position that is no later than the split.
     split_at: Option<GroupTime>,
 }
@@ -46,7 +46,7 @@ impl Restored {
         Self {
             state: State::new(root),
             checkpoint: Checkpoint::default(),
-            lost_elsewhere: Vec::new(),
+            newly_lost: Vec::new(),
             split_at: None,
             last: Milestone::default(),
         }
@@ -56,7 +56,7 @@ impl Restored {
         Self {
             state: State::at(checkpoint),
             checkpoint: checkpoint.clone(),
-            lost_elsewhere: Vec::new(),
+            newly_lost: Vec::new(),
             split_at: None,
             last,
         }
@@ -95,7 +95,7 @@ impl Restored {
                 ),
                 ..self.checkpoint.clone()
             },
-            lost_elsewhere: Vec::new(),
+            newly_lost: Vec::new(),
             // A parent's time goes on after it has closed, and nothing records when that was.
             split_at: (self.state.stage.children())
                 .map(|_| self.state.reports_end().min(self.state.time))
@@ -249,8 +249,12 @@ impl Restored {
 
     #[must_use]
     pub fn refilled_with(mut self, segments: &[Segment]) -> Self {
-        let manifest = Arc::make_mut(&mut self.state.manifest);
-        segments.iter().for_each(|it| manifest.refill(*it));
+        for segment in segments {
+            let listed = self.state.manifest.segment_of(segment.id.last);
+            let lost = segment.lost - listed.map_or(Pieces::NONE, |it| it.lost);
+            self.newly_lost.push((lost, self.positions_of(segment.id)));
+            Arc::make_mut(&mut self.state.manifest).refill(*segment);
+        }
         self
     }
 
@@ -258,7 +262,7 @@ impl Restored {
     pub fn lacking<'a>(mut self, objects: impl Iterator<Item = &'a Object>) -> Self {
         for Object { id, .. } in objects {
             let positions = self.positions_of(id.segment);
-            self.lost_elsewhere.push((id.piece.into(), positions));
+            self.newly_lost.push((id.piece.into(), positions));
         }
         self
     }
@@ -286,10 +290,11 @@ impl Restored {
     }
 
     pub fn descend_from(&mut self, parent: &Self) {
-        self.lost_elsewhere.extend(parent.lost());
+        self.newly_lost.extend(parent.lost());
     }
 
-    /// The parts and positions of the reports that it counts, and that the new group may be unable to give.
+    /// The parts and positions of the reports that it counts, and that this restore loses. An earlier restore has told
+    /// vehicles of its own losses, and its last flush stands for reports that nobody counts.
     fn lost(&self) -> impl Iterator<Item = (Pieces, Range<GroupTime>)> {
         let State {
             timeline,
@@ -300,12 +305,7 @@ impl Restored {
         let own = timeline
             .start_of(manifest.first_local())
             .max(*inherited_until)..timeline.end;
-        let listed = manifest
-            .segments()
-            .iter()
-            .map(|it| (it.lost, self.positions_of(it.id)));
-        (self.lost_elsewhere.iter().cloned())
-            .chain(listed)
+        (self.newly_lost.iter().cloned())
             .chain([(Pieces::PARTS, own)])
             .filter(|(parts, positions)| !parts.is_empty() && !positions.is_empty())
     }
@@ -314,6 +314,7 @@ impl Restored {
     ///
     /// A vehicle that never had the ack of a lost report has the only copy, and would erase it on being shown the
     /// running hash. So that is changed, and the vehicle sends what it holds under new numbers, as after any loss.
+    /// It may have missed any number of acks, so that holds even if its last report is sound.
     pub fn allow_for_loss(&mut self, date: WallTime) {
         let lost = Vec::from_iter(self.lost());
         self.checkpoint.sessions = self.checkpoint.sessions.map(|&(mut row)| {
@@ -321,12 +322,11 @@ impl Restored {
                 session_snapshot::id_in(&row),
                 session_snapshot::decode(&row),
             );
-            let heard = GroupTime(u64::from(session.heard_s) * 1000)..=session.heard_by();
             if session.position.next > 0
                 && lost
                     .iter()
                     .filter(|(parts, _)| parts.contains(Piece::of(id)))
-                    .any(|(_, it)| it.start <= *heard.end() && *heard.start() < it.end)
+                    .any(|(_, it)| it.start <= session.heard_by())
             {
                 session.position.hash = { session.position }.after(b"lost in a restore").hash;
                 session_snapshot::encode(
