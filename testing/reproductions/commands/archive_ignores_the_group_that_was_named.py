@@ -18,11 +18,11 @@ for g in groups:
     os.mkdir(f"{g.root}/lake")
     g.do("archive", "set", f"{g.root}/lake")
 flags = "--credentials", f"{staging.dir}/admin", "--api", staging.addresses(1)[2]
-if staging.root not in production.do("archive", *flags):
-    sys.exit("set-up failed: the flags do not lead to staging")
-production.say("archive", *(("pause", *flags) if "--control" in sys.argv else (*flags, "pause")))
+line = ("pause", *flags) if "--control" in sys.argv else (*flags, "pause")
+production.say("archive", *line)
+production.say("archive", *line, dir=f"{production.root}/no-group")
 paused = [call(g, 1, "admin", "GET", "/v1/directory")[1]["archive"]["paused"] for g in groups]
 verdict(
-    paused[0],
+    paused != [False, True],
     f"after a pause that named staging, production's archive is paused: {paused[0]}; staging's: {paused[1]}",
 )
