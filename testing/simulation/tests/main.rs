@@ -12,6 +12,7 @@ mod confirmations;
 mod congestion;
 mod cost;
 mod damage;
+mod endings;
 mod erasure;
 mod failover;
 mod flow;

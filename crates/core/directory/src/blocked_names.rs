@@ -34,6 +34,10 @@ impl BlockedNames {
         self.0.contains(&within_prefix)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().copied()
+    }
+
     pub fn count(&self) -> usize {
         self.0.len()
     }

@@ -257,6 +257,17 @@ pub struct ArchiveProgress {
     pub backed_up: Option<keys::WallTime>,
 }
 
+impl ArchiveProgress {
+    /// The obstacle of a shard whose store has a note that the group had left it for `next`, or for none.
+    pub fn forgotten_move(next: Option<&str>) -> String {
+        format!(
+            "the group had left this store before its unsafe recovery, so run `wrenfield archive {}` again. Only if that \
+             never took effect, delete the note `left` from the group's folder instead",
+            next.map_or("off".into(), |url| format!("set {url}"))
+        )
+    }
+}
+
 /// How safe a shard's history is. Only a leader knows of anything to repair.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryStatus {

@@ -101,14 +101,8 @@ impl Jobs {
             Job::LeaveFootprint { shard, name, log } => {
                 archive::leave_footprint(shared, shard, name, log)
             }
-            Job::ReadEndings { shard } => archive::read_backup(shared, shard, move |backup| {
-                let endings = backup.as_ref().map(server::Endings::of);
-                Done::ReadEndings { shard, endings }
-            }),
-            Job::ReadBackup { shard } => archive::read_backup(shared, shard, move |backup| {
-                let backup = backup.map(Box::new);
-                Done::ReadBackup { shard, backup }
-            }),
+            Job::ReadEndings { shard } => archive::read_endings(shared, shard),
+            Job::ReadBackup { shard } => archive::read_backup(shared, shard),
             Job::UseStoreKey(key) => shared.set_store_key(key),
             Job::Plan(_) => self.queue(Lane::Plan, job),
             Job::ClaimDisk => self.queue(Lane::Origin, job),

@@ -244,6 +244,15 @@ impl Move {
         parse().ok_or_else(damaged).map(Some)
     }
 
+    /// The note that the group has left, as a server reads it. Whoever can forge one could as well have deleted a true
+    /// one, and must not stop the group.
+    pub(crate) fn farewell(store: &Store, directory: &Directory) -> Result<Option<Self>, Error> {
+        match Self::read(store, End::Left, directory.group, &directory.roots()) {
+            Err(Error::Invalid(_)) => Ok(None),
+            note => note,
+        }
+    }
+
     /// Whether the group may have left since `directory` was its latest.
     pub fn is_news_to(&self, directory: &Directory) -> bool {
         let epoch = directory.archive.as_ref().map_or(0, |it| it.epoch);

@@ -41,10 +41,10 @@ pub use keys::{GroupTime, WallTime};
 pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
-    Alarm, AlarmStatus, ArchiveProbe, BackupDelay, BadName, BatchedReport, Check, Cursor, Dropped,
-    ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord,
-    LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus,
-    ShardStage, Slowness, Start, Summary, TurnedAway,
+    Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport, Check,
+    Cursor, Dropped, ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus,
+    InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal,
+    Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

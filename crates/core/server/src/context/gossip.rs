@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use directory::{Directory, GroupVersion, Invalid, ServerId};
+use directory::{CredentialList, Directory, GroupVersion, Invalid, ServerId};
 use keys::{SeriesSecret, WrappedSecret};
 use wire::{Secret, SignedHandshakeKey};
 
@@ -19,6 +19,8 @@ const ASK_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_GIVEN: usize = 8;
 /// With this server they make three, so at least one is not on a disk that was rolled back.
 const PEERS_TO_MATCH: usize = 2;
+/// Twice what news usually takes to reach every server.
+const SPREADS_WITHIN: Duration = Duration::from_secs(2);
 
 pub(crate) struct Gossip {
     directory: Arc<Directory>,
@@ -36,6 +38,8 @@ pub(crate) struct Gossip {
     matched: BTreeSet<ServerId>,
     /// The first version that the control group told this process was current.
     confirmed_version: Option<u64>,
+    /// When a backup last brought news of credentials, and the first peers that have since shown that they have it.
+    spreading: Option<(Duration, BTreeSet<ServerId>)>,
 }
 
 impl Gossip {
@@ -54,6 +58,7 @@ impl Gossip {
             changed: true,
             matched: BTreeSet::new(),
             confirmed_version: None,
+            spreading: None,
         };
         gossip.patches.follow(&gossip.directory);
         gossip.adopt(Directory::clone(&gossip.directory), secrets);
@@ -226,6 +231,33 @@ impl Gossip {
         self.directory.check(other)?;
         self.take(self.merged_with(other)?, secrets);
         Ok(())
+    }
+
+    /// Takes the records in a backup, which every other server that had may be lost. Those of an earlier root are
+    /// refused, since a later one has signed again all that it stands by.
+    pub fn recall_credentials(&mut self, records: &CredentialList, now: Duration) {
+        if !self.directory.signed.credentials.includes(records) {
+            let mut directory = Directory::clone(&self.directory);
+            directory.signed.credentials.merge(records);
+            if self.obey(&directory, Vec::new()).is_ok() {
+                self.spreading = Some((now, BTreeSet::new()));
+            }
+        }
+    }
+
+    pub fn note_spread(&mut self, peer: ServerId, header: &Header) {
+        if let Some((_, peers)) = &mut self.spreading
+            && peers.len() < PEERS_TO_MATCH
+            && header.gossip_digest == self.digest
+        {
+            peers.insert(peer);
+        }
+    }
+
+    /// Whether what it has recalled would outlast this server, and has had time to reach every other.
+    pub fn has_spread_credentials(&self, now: Duration) -> bool {
+        (self.spreading.iter())
+            .all(|(since, peers)| peers.len() >= PEERS_TO_MATCH && now >= *since + SPREADS_WITHIN)
     }
 
     /// Nobody may begin a restore in place, as release 0.1.0 did. Nor may its series come in alone, since no vehicle trusts it.

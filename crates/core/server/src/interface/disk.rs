@@ -393,8 +393,8 @@ pub enum Done {
     },
     ReadEndings {
         shard: ShardId,
-        /// `None` if the shard has no backup.
-        endings: Option<crate::Endings>,
+        /// Empty if the shard has no backup.
+        endings: Result<Vec<crate::Endings>, String>,
     },
     ReadBackup {
         shard: ShardId,

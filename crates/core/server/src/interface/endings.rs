@@ -1,5 +1,6 @@
 //! What an unsafe recovery takes from a shard's backup.
 
+use directory::{BlockedNames, Child, CredentialList};
 use types::KeyRecord;
 
 use super::Backup;
@@ -12,21 +13,50 @@ pub struct Endings {
     pub(crate) series: keys::SeriesRank,
     /// The last unsafe recovery that its log had been through.
     pub(crate) recovery: u8,
+    log_number: Option<u64>,
+    children: Option<[Child; 2]>,
     pub(crate) keys: Vec<KeyRecord>,
     pub(crate) erasures: Vec<directory::Erasure>,
+    pub(crate) credentials: CredentialList,
+    pub(crate) blocked_names: BlockedNames,
     pub(crate) manifest: std::sync::Arc<directory::Manifest>,
 }
 
 impl Endings {
-    /// It is a pass over the sessions, and not for the loop.
-    pub fn of(backup: &Backup) -> Self {
+    /// Those of a shard's own backup, and then of every shard that it had split into. The lost entries may have had that
+    /// split. It is a pass over the sessions, and not for the loop.
+    pub fn of_family<E>(
+        own: Option<Backup>,
+        mut read: impl FnMut(wire::ShardId) -> Result<Option<Backup>, E>,
+    ) -> Result<Vec<Self>, E> {
+        let mut seen = Vec::from_iter(own.iter().map(|it| it.shard));
+        let (mut family, mut next) = (Vec::from_iter(own.as_ref().map(Self::of)), 0);
+        while let Some(parent) = family.get(next) {
+            for child in parent.children.into_iter().flatten() {
+                // A stolen server could name an ancestor.
+                if !seen.contains(&child.id) {
+                    seen.push(child.id);
+                    let its = read(child.id)?.as_ref().map(Self::of);
+                    family.extend(its.filter(|it| it.log_number == Some(child.log_number)));
+                }
+            }
+            next += 1;
+        }
+        Ok(family)
+    }
+
+    fn of(backup: &Backup) -> Self {
         let state = State::at(&backup.checkpoint);
         Self {
             history: backup.group.signed.history_rank(),
             series: backup.group.key.rank(),
             recovery: state.ledger.unsafe_recoveries(),
+            log_number: state.ledger.log_number,
+            children: state.stage.closed_to(),
             keys: key_records_at(&backup.checkpoint).collect(),
             erasures: state.manifest.erasures.all().to_vec(),
+            credentials: backup.group.signed.credentials.clone(),
+            blocked_names: backup.group.blocked_names.clone(),
             manifest: state.manifest.clone(),
         }
     }

@@ -37,6 +37,12 @@ impl Server {
                 }
                 return;
             }
+            Done::ReadEndings { shard, ref endings } => {
+                for backup in endings.iter().flatten() {
+                    self.cx.gossip.recall_credentials(&backup.credentials, now);
+                }
+                LogId::Shard(shard)
+            }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => log,
             Done::Flushed { shard, .. }
             | Done::Pieces { shard, .. }
@@ -46,7 +52,6 @@ impl Server {
             | Done::BackedUp { shard, .. }
             | Done::FoundTraces { shard, .. }
             | Done::LeftFootprint { shard, .. }
-            | Done::ReadEndings { shard, .. }
             | Done::ReadBackup { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(shard),
             Done::Listed {

@@ -1,19 +1,33 @@
 //! After an unsafe recovery, repeats the revocations, replaced keys and erasures that the shard's backup has.
 //!
-//! The entries that were lost may have had some. Until they are back the shard serves no vehicle and no reader, so no
-//! sequence number that an erasure covers is given out again. It also makes no backup, which would replace that one.
+//! The entries that were lost may have had some. Until they are back the shard *owes* them, and then:
+//!
+//! - It serves no vehicle and no reader, so no sequence number that an erasure covers is given out again.
+//! - It changes no session's key, so what it repeats is never older than what it has.
+//! - It does not close, so its children begin with them.
+//! - It makes no backup, which would replace the one that has them.
 //!
 //! They may also have archived segments that this log still has as local, so it lists those as the backup does.
 
 use std::time::Duration;
 
+use directory::LogId;
 use replication::Replica;
 use types::KeyRecord;
 
-use super::{Shard, state::Command};
-use crate::{Endings, Job, Outbox, context::Context};
+use super::{
+    Shard,
+    state::{Command, Stage},
+};
+use crate::{
+    Endings, Job, Outbox,
+    context::Context,
+    messages::{Call, Change},
+    rpc::Rpc,
+};
 
 const MAX_ADOPTIONS_IN_AN_ENTRY: usize = 256;
+const MAX_NAMES_BLOCKED_AT_ONCE: usize = 256;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// `status` says so once the store has kept a shard waiting for this long.
 const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
@@ -23,13 +37,19 @@ const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
 pub(super) struct Replay {
     first_asked_at: Option<Duration>,
     ask_at: Duration,
-    /// What is left to repeat, once the store has answered.
-    found: Option<Option<Endings>>,
+    /// What is left to repeat, once the store has answered. The shard's own backup comes first.
+    found: Option<Vec<Endings>>,
+    /// Why the last attempt to read that failed.
+    pub obstacle: Option<String>,
 }
 
 impl Replay {
-    pub fn on_read(&mut self, endings: Option<Endings>) {
-        self.found.get_or_insert(endings);
+    /// An answer to an earlier leader, or one that comes after the end, is not for this replay.
+    pub fn on_read(&mut self, read: Result<Vec<Endings>, String>) {
+        if self.first_asked_at.is_some() && self.found.is_none() {
+            self.obstacle = read.as_ref().err().cloned();
+            self.found = read.ok();
+        }
     }
 
     /// Whether the shard is held up by a store that does not answer.
@@ -40,7 +60,18 @@ impl Replay {
 }
 
 impl Shard {
-    pub(super) fn repeat_endings(&mut self, replica: &Replica, cx: &Context, out: &mut Outbox) {
+    /// A short log has yet to say so itself.
+    pub(super) fn owes_endings(&self, replica: &Replica) -> bool {
+        replica.is_short() || self.state.ledger.owes_endings()
+    }
+
+    pub(super) fn repeat_endings(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        out: &mut Outbox,
+    ) {
         if !self
             .leader
             .as_ref()
@@ -50,10 +81,13 @@ impl Shard {
         }
         let (shard, mut replay) = (self.id, std::mem::take(&mut self.replay));
         if cx.directory().store_of(cx.me).is_none() {
-            replay.on_read(None);
+            replay.found.get_or_insert_default();
         }
-        if replay.found.is_none() && cx.now >= replay.ask_at {
+        let may_ask = cx.now >= replay.ask_at;
+        if may_ask {
             replay.ask_at = cx.now + RETRY_AFTER;
+        }
+        if replay.found.is_none() && may_ask {
             replay.first_asked_at.get_or_insert(cx.now);
             out.jobs.push(Job::ReadEndings { shard });
         }
@@ -64,22 +98,57 @@ impl Shard {
             // Erasures are judged by what has been applied, which must include the cut.
             && view.state.ledger.owes_endings()
         {
+            let directory = cx.directory();
             // An older one's have been repeated already, and their sequence numbers have been given out again since.
-            found.take_if(|it| {
-                it.history != cx.directory().signed.history_rank()
-                    || it.recovery < leader.ledger.endings_repeated
-            });
-            // A thief may have made one under an ended key. But a shard that was down during the cure has no other.
-            let cure = cx.directory().cure().min(leader.ledger.backed_up_since);
-            found.take_if(|it| it.series < cure);
-            let mut is_done = true;
-            if let Some(Endings {
-                keys,
-                erasures,
-                manifest,
-                ..
-            }) = found
+            if found
+                .first()
+                .is_some_and(|it| it.recovery < leader.ledger.endings_repeated)
             {
+                found.clear();
+            }
+            // A thief may have made one under an ended key. But a shard that was down during the cure has no other.
+            let cure = directory.cure().min(leader.ledger.backed_up_since);
+            let counts =
+                |it: &Endings| it.history == directory.signed.history_rank() && it.series >= cure;
+            match found.first() {
+                Some(own) if !counts(own) => found.clear(),
+                // Children that it has kept answer for themselves.
+                _ if !matches!(leader.stage, Stage::Open { .. }) => found.truncate(1),
+                _ => found.retain(counts),
+            }
+
+            // A cure may have unblocked a thief's names.
+            let mut blocked = directory.blocked_names.clone();
+            let since_the_cure = found.iter().filter(|it| it.series >= directory.cure());
+            since_the_cure.for_each(|it| blocked.merge(&it.blocked_names));
+            let lacking = blocked
+                .iter()
+                .filter(|it| !directory.blocked_names.contains(*it));
+            for name in lacking.take(if may_ask {
+                MAX_NAMES_BLOCKED_AT_ONCE
+            } else {
+                0
+            }) {
+                rpc.notify(
+                    cx,
+                    LogId::Control,
+                    Call::Change(Box::new(Change::BlockName(name))),
+                );
+            }
+            let mut is_done =
+                blocked == directory.blocked_names && cx.gossip.has_spread_credentials(cx.now);
+
+            if let Some((own, descendants)) = found.split_first_mut() {
+                let Endings {
+                    keys,
+                    erasures,
+                    manifest,
+                    ..
+                } = own;
+                for descendant in descendants {
+                    keys.append(&mut descendant.keys);
+                    erasures.append(&mut descendant.erasures);
+                }
                 let ours = &view.state.manifest;
                 adoptions.extend(
                     ours.adoptions_from(manifest)
@@ -102,7 +171,7 @@ impl Shard {
                 for erasure in erasures.drain(erasures.len().saturating_sub(count)..) {
                     leader.repeat_erasure(&erasure, &view);
                 }
-                is_done = keys.is_empty()
+                is_done &= keys.is_empty()
                     && erasures.is_empty()
                     && adoptions.is_empty()
                     && !may_fit_later;

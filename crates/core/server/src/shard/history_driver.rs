@@ -61,7 +61,7 @@ impl Shard {
         self.history
             .tick(&self.reads.silent, &view, &mut self.rng, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
-        if may_propose && !self.state.ledger.owes_endings() {
+        if may_propose && !self.owes_endings(replica) {
             let applied = (&self.state, &self.memtable);
             out.jobs
                 .extend(self.backups.tick(self.id, applied, replica, cx));

@@ -34,17 +34,7 @@ impl Shard {
         load: &mut Load,
     ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
-        let reinstates = matches!(
-            &body,
-            RequestBody::Call {
-                call: Call::Reinstate(_),
-                ..
-            }
-        );
-        if self.is_unconfirmed(cx) && !is_about_history(&body) && !reinstates
-            || (cx.directory().has_a_lost_historys_keys() || self.state.ledger.owes_endings())
-                && is_for_vehicles_or_readers(&body)
-        {
+        if self.must_wait(&body, replica, cx) {
             return Err(body);
         }
         // With fewer than three voters, a leader is there only to repair the shard.
@@ -244,6 +234,38 @@ impl Shard {
         }
         Ok(())
     }
+
+    /// Whether the shard may lack a revocation, a new key or an erasure that the request must come after.
+    fn must_wait(&self, body: &RequestBody, replica: &Replica, cx: &Context) -> bool {
+        let reinstates = matches!(
+            body,
+            RequestBody::Call {
+                call: Call::Reinstate(_),
+                ..
+            }
+        );
+        // It may have lost its `Close`, and then the request is for its children.
+        let may_have_closed = || {
+            matches!(self.state.stage, Stage::Open { .. })
+                && cx.layout().ready_children(self.id).is_some()
+        };
+        self.is_unconfirmed(cx) && !is_about_history(body) && !reinstates
+            || cx.directory().has_a_lost_historys_keys() && is_for_vehicles_or_readers(body)
+            || self.owes_endings(replica)
+                && (is_for_vehicles_or_readers(body)
+                    || changes_a_key(body)
+                    || !is_about_history(body) && may_have_closed())
+    }
+}
+
+fn changes_a_key(body: &RequestBody) -> bool {
+    let RequestBody::Call { call, .. } = body else {
+        return false;
+    };
+    matches!(
+        call,
+        Call::Revoke { .. } | Call::ReplaceKey { .. } | Call::Register(_) | Call::Reinstate(_)
+    )
 }
 
 /// A shard answers these even before it opens, so that it can be repaired and moved.
@@ -261,7 +283,6 @@ fn is_about_history(body: &RequestBody) -> bool {
     )
 }
 
-/// A shard that has yet to repeat a lost history's endings takes only its operator's commands.
 fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
     match body {
         RequestBody::Verdicts(_) => true,

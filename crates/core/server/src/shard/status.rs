@@ -67,8 +67,8 @@ impl Shard {
         let view = history_view(&self.state, &self.memtable, replica, cx);
         let archive = self.history.archive_progress(&view);
         status.archive = ArchiveProgress {
-            obstacle: archive
-                .obstacle
+            obstacle: (self.replay.obstacle.clone())
+                .or(archive.obstacle)
                 .or(self.backups.obstacle.clone())
                 .or(self.footprints.obstacle.clone()),
             backed_up: self.backups.date(),

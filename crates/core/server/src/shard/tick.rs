@@ -33,7 +33,7 @@ impl Shard {
             self.look_for_stand_ins(replica, cx, rpc);
         }
         self.tick_leader(replica, cx, load);
-        self.repeat_endings(replica, cx, out);
+        self.repeat_endings(replica, cx, rpc, out);
         self.tick_split(replica, cx, rpc);
         self.tick_history(replica, cx, rpc, out);
         if !self.is_importing()
@@ -81,7 +81,7 @@ impl Shard {
         leader.meter.tick(cx.directory().quota, cx.now);
         let interval = cx.directory().autosplit.sample_interval();
         leader.traffic.tick(interval, cx.now);
-        // A directory from since the unsafe recovery shows any children, so a `Close` that was lost has been drafted again.
+        // A directory from since the unsafe recovery shows any children, so a `Close` that was lost will be drafted again.
         if replica.is_short() && cx.directory().seeds.series() == cx.directory().latest_series() {
             leader.allow_for_loss(&view, cx);
         }

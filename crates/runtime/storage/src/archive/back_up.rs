@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use archive::Error;
-use directory::{GroupVersion, Trust};
+use directory::GroupVersion;
 use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -39,33 +39,6 @@ pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     if !spawn(shared, Work::BackUp(shard), job) {
         answer(shared, Err("an earlier backup has yet to end".into()));
     }
-}
-
-pub fn read_backup(
-    shared: &Arc<Shared>,
-    shard: ShardId,
-    answer: impl FnOnce(Option<Backup>) -> Done + Send + 'static,
-) {
-    spawn(shared, Work::FindBackup(shard), move |shared| {
-        let read = connect(shared, None)
-            .and_then(|it| it.call(|store| backups::read(store, it.group, shard)));
-        // The shard decides whether one under an ended key counts.
-        let directory = shared.directory();
-        let is_forged =
-            |it: &Backup| (directory.as_ref()).is_none_or(|ours| it.trust(ours) == Trust::Forged);
-        let read = read.and_then(|backup| match backup.as_ref().is_some_and(is_forged) {
-            true => Err(Error::Invalid(
-                "someone else has written it; put an earlier version back, or delete it".into(),
-            )),
-            false => Ok(backup),
-        });
-        match read {
-            Ok(backup) => shared.done(answer(backup)),
-            Err(error) => {
-                tracing::warn!("shard {shard} cannot go on until its backup has been read: {error}")
-            }
-        }
-    });
 }
 
 fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), Error> {

@@ -11,6 +11,7 @@ mod fence;
 mod footprints;
 pub mod indexes;
 mod inspect;
+mod last_backup;
 mod names;
 mod object;
 mod owner;
@@ -33,10 +34,11 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
-    back_up::{back_up, read_backup},
+    back_up::back_up,
     check::check,
     footprints::leave_footprint,
     inspect::{ArchiveInspection, ArchiveListing},
+    last_backup::{read_backup, read_endings},
     probe::probe,
     sample::sample,
     sweep::sweep,

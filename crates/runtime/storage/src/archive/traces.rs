@@ -47,12 +47,7 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
         } else if ranks::are_in_use(&directory) || !folder.has_any_of(log.end.history) {
             traces.ranks.extend(ranks::read(store, &directory, shard)?);
         }
-        let note = match Move::read(store, End::Left, group, &directory.roots()) {
-            // Whoever can forge a note could as well have deleted a true one, and must not stop the group.
-            Err(Error::Invalid(_)) => None,
-            note => note?,
-        };
-        Ok(note
+        Ok(Move::farewell(store, &directory)?
             .filter(|it| it.is_news_to(&directory))
             .map(|it| it.other))
     };

@@ -169,8 +169,12 @@ pub fn refuse_if_gone_back(status: &GroupStatus) -> anyhow::Result<()> {
 }
 
 /// After a blackout, lets every leader leave its footprint in the store that snapshots would name. Only with `consent`
-/// may that store be given up first.
-pub fn await_footprints(group: &mut Group, consent: Option<&Consent>) -> anyhow::Result<()> {
+/// may that store be given up first, unless it is what sends them to the `next`.
+pub fn await_footprints(
+    group: &mut Group,
+    next: Option<&str>,
+    consent: Option<&Consent>,
+) -> anyhow::Result<()> {
     let status = Waiting::up_to(LOOK_EVERY).until_clear(|| {
         let status = group.ask(api::Client::status)?;
         let may_be_waiting = |it: &LogStatus| {
@@ -187,7 +191,14 @@ pub fn await_footprints(group: &mut Group, consent: Option<&Consent>) -> anyhow:
         })
     })?;
     refuse_if_gone_back(&status)?;
-    if signs(&status).all(|it| it != Rollback::Unchecked) {
+    let this_move = Some(api::ArchiveProgress::forgotten_move(next));
+    let is_waiting = |it: &LogStatus| {
+        it.rolled_back == Some(Rollback::Unchecked) && it.archive.obstacle != this_move
+    };
+    if !with_history(&status)
+        .flat_map(|(_, seen)| seen)
+        .any(is_waiting)
+    {
         return Ok(());
     }
     let risk = "Shards are waiting to compare their logs with the present store. To give that up would end the wait, \

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory, ShardStage};
 use authority::{Authority, Paths};
-use directory::{Layout, LogId, Phase, ReplicaReports, ServerId};
+use directory::{Identity, Layout, LogId, Phase, ReplicaReports, ServerId};
 use orders::{Folder, Survey};
 
 use super::membership::note_removal;
@@ -145,6 +145,7 @@ impl UnsafeRecovery {
         authority.note_cure(&directory.store_certificate)?;
         let secret = authority.fresh_series(&survey.signed(&authority))?;
 
+        republish_ended_credentials(&authority, &mut group)?;
         let unsafe_recovery = api::UnsafeRecovery {
             unsafe_recoveries: authority.sign(layout.unsafe_recoveries.clone()),
             secret,
@@ -157,8 +158,8 @@ impl UnsafeRecovery {
             text::list(lost)
         );
         println!(
-            "once repair is done, repeat any recent `revoke`, `enroll --replace` or `erase`; those that had reached an \
-             archive's backups are repeated for you"
+            "once repair is done, repeat any recent `revoke`, `enroll --replace`, `erase` or `credential revoke`; those \
+             that had reached an archive's backups are repeated for you"
         );
         if at_stake.contains(&LogId::Control) {
             println!(
@@ -218,6 +219,24 @@ impl UnsafeRecovery {
         group.finish(api::Client::mark_history_lost)?;
         list_lost_history(&mut group)
     }
+}
+
+/// Only the lost servers may have known of them, and the group may have no backup to learn them from. Ending a
+/// server's or a root's could cut off a server that the repair needs.
+fn republish_ended_credentials(authority: &Authority, group: &mut Group) -> anyhow::Result<()> {
+    let mut ended = Vec::from(authority.credentials()?);
+    ended.retain(|it| {
+        it.value.ends_a_key() && !matches!(it.value.holder, Identity::Server(_) | Identity::Root(_))
+    });
+    if !ended.is_empty()
+        && let ended = ended.into()
+        && let Err(why) = group.ask(|server| server.publish(&ended))
+    {
+        eprintln!(
+            "the credentials that are on record here as ended could not be ended again: {why}"
+        );
+    }
+    Ok(())
 }
 
 fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {

@@ -144,6 +144,11 @@ impl Overview {
         )
     }
 
+    pub(super) fn first_obstacle(&self) -> Option<String> {
+        let (log, why) = self.archive.as_ref()?.obstacles.first()?;
+        Some(format!("The archive of {log} is held up: {why}"))
+    }
+
     pub(super) fn about_archiving(&self) -> Option<String> {
         let archive = self.archive.as_ref()?;
         let cause = if let Some(why) = archive.failures.values().next() {
@@ -154,8 +159,8 @@ impl Overview {
             };
             let ids = text::list(archive.failures.keys());
             format!("{servers} {ids} cannot use the archive, so reads that need it may fail: {why}")
-        } else if let Some((log, why)) = archive.obstacles.first() {
-            format!("The archive of {log} is held up: {why}")
+        } else if let Some(obstacle) = self.first_obstacle() {
+            obstacle
         } else if archive.is_outdated {
             "Shards know of later settings for the archive. If that lasts, run `wrenfield archive set` again"
                 .into()

@@ -53,8 +53,8 @@ impl Shard {
     /// The children to close to now, if any, and an id for that `Close`.
     ///
     /// Usually it waits until both are asking, so that the pause is short. But an unsafe recovery may have lost an
-    /// earlier `Close`, and its children may be open. Then it must close before it accepts anything. A shard closes
-    /// a second time only to replace a child that the root has abandoned.
+    /// earlier `Close`, and its children may be open. Then it must close before it accepts anything, and as soon as
+    /// it has repeated its [endings](crate::shard::endings). A shard closes a second time only to replace a child that the root has abandoned.
     pub(in crate::shard) fn close_due(
         &mut self,
         replica: &Replica,
@@ -62,8 +62,7 @@ impl Shard {
     ) -> Option<([Child; 2], u64)> {
         let leader = self.leader.as_ref()?;
         let children = cx.layout().ready_children(self.id)?;
-        let may_have_closed = replica.is_short()
-            || leader.ledger.unsafe_recoveries() > 0
+        let may_have_closed = leader.ledger.unsafe_recoveries() > 0
             || cx.layout().phase(self.id) == Some(Phase::Closed);
         let are_waiting = children
             .iter()
@@ -71,7 +70,7 @@ impl Shard {
         let is_due = match leader.stage {
             _ if leader.stage != self.state.stage => false,
             Stage::Importing => false,
-            Stage::Open { .. } => may_have_closed || are_waiting,
+            Stage::Open { .. } => (may_have_closed || are_waiting) && !self.owes_endings(replica),
             Stage::Closed {
                 children: named, ..
             } => {
