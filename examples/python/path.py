@@ -26,6 +26,10 @@ class Path:
             return SHORT_BYTES
         return MAX_DATAGRAM_BYTES if now >= self._probe_due else self.guess
 
+    def is_tight(self, length: int, more: int, now: float) -> bool:
+        """Whether a packet of that length may pass, while one with up to `more` bytes is known not to."""
+        return length < self._failed_bytes <= length + more and length + more > self.max_bytes(now)
+
     def on_loss(self, length, now):
         in_doubt = now < self._doubt_until
         if length <= SHORT_BYTES:

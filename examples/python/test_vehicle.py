@@ -1,6 +1,7 @@
 """The rules that a healthy group never tries, with acks sealed under the test vectors' ticket."""
 
 import unittest
+from dataclasses import replace
 from functools import partial
 from random import Random
 from unittest.mock import patch
@@ -10,7 +11,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 from handshake import Handshake
 from test_vectors import credentials_in, read_vectors
 from vehicle import Vehicle
-from wire import Epoch, Kind, Outcome, Position, kind_of
+from wire import AGES, Epoch, Kind, Outcome, Position, kind_of
 
 START = Position()
 BUSY_FOR_A_MINUTE = bytes([Outcome.BUSY]) + (60_000).to_bytes(2, "big") + bytes(1)
@@ -109,6 +110,80 @@ class Rules(unittest.TestCase):
         self.answer(packet, saved(START), now)
         ends = {self.send(now + 3 * nth).end for nth in range(1, 30)}
         self.assertEqual(ends - {None}, {START.after(urgent)})
+
+    def emptied(self):
+        self.vehicle.held.clear()
+        self.vehicle._held_and_sent = 0
+        self.grant = self.vehicle.ticket.grant = replace(self.grant, features=AGES)
+        return self.vehicle
+
+    def drain(self, start, mtu=1200):
+        for now in range(start, start + 600, 3):
+            if self.vehicle.due() and len((packet := self.send(now)).datagram) <= mtu:
+                self.answer(packet, saved(packet.end or self.vehicle.position), now)
+        self.assertEqual(self.vehicle.due(), 0)
+
+    def test_the_ack_of_an_ordinary_report_does_not_erase_an_urgent_one_with_the_same_bytes(self):
+        vehicle = self.emptied()
+        vehicle.push(b"door open")
+        first = self.send(0)
+        vehicle.push(b"at the depot")
+        second = self.send(1)
+        vehicle.push(b"door open", urgent=True)
+        self.send(3)
+        for packet in (first, second):
+            self.answer(packet, saved(packet.end), 3)
+        self.assertEqual((list(vehicle.held), list(vehicle.urgent)), ([], [b"door open"]))
+
+    def test_reports_from_a_small_alphabet_are_saved_once_through_losses_and_delays(self):
+        for seed in range(100):
+            self.setUp()
+            vehicle, random = self.emptied(), Random(seed)
+            pushed, session, packets, acks = {False: [], True: []}, [START], [], []
+            erased = {False: [], True: []}
+            for turn in range(300):
+                now, action = turn / 100, random.randrange(5)
+                if action == 0 and turn < 100:
+                    report, is_urgent = random.choice([b"a", b"b"]), random.random() < 0.3
+                    vehicle.push(report, is_urgent, now)
+                    pushed[is_urgent].append(report)
+                elif action == 1 and vehicle.due():
+                    vehicle._packets.due = vehicle._crowded_until = now
+                    packets.append(self.send(now))
+                elif action == 2 and packets:
+                    packet = packets.pop(random.randrange(len(packets)))
+                    if packet.end and packet.end.next > session[-1].next:
+                        session.append(packet.end)
+                    acks.append((packet, saved(session[-1])))
+                elif action == 3 and acks:
+                    held, urgent, before = list(vehicle.held), list(vehicle.urgent), vehicle.position
+                    self.answer(*acks.pop(random.randrange(len(acks))), now)
+                    del held[len(held) - len(vehicle.held) :], urgent[len(urgent) - len(vehicle.urgent) :]
+                    self.assertEqual(before.after(*held, *urgent), vehicle.position, seed)
+                    self.assertIsNotNone(vehicle.ticket, seed)
+                    erased[False] += held
+                    erased[True] += urgent
+            self.assertEqual(erased[False] + list(vehicle.held), pushed[False], seed)
+            self.assertEqual(erased[True] + list(vehicle.urgent), pushed[True], seed)
+
+    def test_a_report_that_is_held_after_an_urgent_one_stays_held(self):
+        vehicle = self.emptied()
+        vehicle._hold_s = 30
+        vehicle.push(b"SOS", urgent=True)
+        vehicle.push(b"moving")
+        self.drain(0)
+        self.assertEqual(list(vehicle.held), [b"moving"])
+
+    def test_no_later_report_goes_ahead_of_an_urgent_one(self):
+        vehicle, reports = self.emptied(), [b"moving", b"!crash", b"!SOS", b"parked"]
+        for now, report in enumerate(reports):
+            vehicle.push(report, report.startswith(b"!"), now)
+        self.drain(10)
+        self.assertEqual(vehicle.position, START.after(*reports))
+
+    def test_a_report_that_only_just_fits_a_narrow_path_goes_without_its_time(self):
+        self.emptied().push(Random(1).randbytes(218), now=0)
+        self.drain(10, mtu=256)
 
     def test_in_a_crowd_a_retry_waits_for_the_next_report(self):
         self.vehicle.held.clear()

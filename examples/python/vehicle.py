@@ -7,7 +7,7 @@ that arrives to `receive`. The rules that comments cite are the document's.
 import random
 from collections import deque
 from dataclasses import dataclass, field
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 from math import inf
 
 import wire
@@ -23,6 +23,7 @@ BETWEEN_HANDSHAKES_S = 0.5
 LONGEST_BETWEEN_HANDSHAKES_S = 4.0  # the rate at which a group goes on granting tickets
 EXPIRED_BYTES = 15
 OPENING_PACKET_BYTES = 70  # with its extras, and without its report
+TIME_BYTES = 6  # the most that a lone report's age adds, and that extra 5 does
 REVOKED_RETRY_S = 3600
 MAX_PACKETS_A_TICKET = 65536
 MAX_REPORTS_A_TICKET = 32767
@@ -66,9 +67,17 @@ class Ticket:
 
 class Vehicle:
     def __init__(
-        self, credentials, held=(), position=None, declaration=None, hold_s=0, urgent=(), inbox=None
+        self,
+        credentials,
+        held=(),
+        position=None,
+        declaration=None,
+        hold_s=0,
+        urgent=(),
+        inbox=None,
+        urgent_end=None,
     ):
-        """After a reboot, pass the `held`, `urgent` and `position` that were stored.
+        """After a reboot, pass the `held`, `urgent`, `urgent_end` and `position` that were stored.
 
         A declaration is 16 bits. A report may wait `hold_s` for others to share its packet.
         With an `inbox`, it takes commands.
@@ -77,6 +86,7 @@ class Vehicle:
         self.held = deque(held)  # not yet acknowledged, oldest first
         self.urgent = deque(urgent)  # likewise, and they go first
         self._urgent_was_sent = bool(self.urgent)  # the oldest of them
+        self.urgent_end = urgent_end  # where it was last sent to end. Store it before sending a packet
         self._newest = None  # the sequence number and time of the last that was saved
         self.position = position  # before the oldest report held
         self.revoked = False
@@ -195,6 +205,8 @@ class Vehicle:
         packet = ticket.grant.seal_packet(
             ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras, now
         )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
+        if is_urgent:
+            self.urgent_end = packet.end
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
         if request:
@@ -234,28 +246,43 @@ class Vehicle:
 
     def _opening_report(self, now):
         """Rule 9 lets an urgent report open a ticket, from a position that the held reports lead to."""
-        if not self.urgent or self._match(self.ticket.grant.position) is None:
+        at = self.ticket.grant.position
+        if not self.urgent or self._match(at) is None or at == self.urgent_end:
+            return []
+        if self._match(at.after(self.urgent[0])) is not None:  # an older packet has the same bytes there
             return []
         fits = OPENING_PACKET_BYTES + len(self.urgent[0]) <= self._path.max_bytes(now)
         return [self.urgent[0]] if fits else []
 
     def _one_packet_of(self, count, now, *more):
+        added = TIME_BYTES * bool(self._newest)
         reports = self.ticket.grant.one_packet_of(
-            chain(islice(self.held, count), more), self._path.max_bytes(now) - 6 * bool(self._newest), now
+            chain(islice(self.held, count), more), self._path.max_bytes(now) - added, now
         )
-        is_too_long = reports and wire.PACKET_OVERHEAD_BYTES + len(reports[0]) > SHORT_BYTES
-        return [] if self._path.is_testing and is_too_long else reports
+        if len(reports) != 1:
+            return reports
+        bare = wire.PACKET_OVERHEAD_BYTES + len(reports[0])
+        added += TIME_BYTES * bool(wire.age_of(reports[0], now))
+        if self._path.is_tight(bare, added, now):  # it goes without its time, sooner than not at all
+            reports, added = [bytes(reports[0])], 0
+        return [] if self._path.is_testing and bare + added > SHORT_BYTES else reports
 
     def _reports(self, now):
         """What the next packet carries, and whether the last of that is urgent."""
         if not self.urgent:
             return self._one_packet_of(self.due(), now), False
         if not self._urgent_was_sent:
-            reports = self._one_packet_of(len(self.held), now, self.urgent[0])
-            if len(reports) > len(self.held):
+            ahead = max(self._made_before_urgent(), self._held_and_sent)
+            reports = self._one_packet_of(ahead, now, self.urgent[0])
+            if len(reports) > ahead:
                 return reports, True
         reports = self._one_packet_of(self._held_and_sent, now, self.urgent[0])  # rule 9
         return reports, len(reports) > self._held_and_sent
+
+    def _made_before_urgent(self) -> int:
+        """A packet's last report is taken for its newest, so only these may go ahead of the urgent one."""
+        made, due = getattr(self.urgent[0], "made", inf), islice(self.held, len(self.held) - self._kept_back)
+        return sum(1 for _ in takewhile(lambda report: getattr(report, "made", -inf) <= made, due))
 
     def _must_fence(self, now):
         """Whether more than a packet of reports that were sent before would hold an urgent one up."""
@@ -314,9 +341,11 @@ class Vehicle:
 
     def _on_position(self, theirs):
         opening = self.ticket.opened_at is None
-        saved = self._match(theirs, self.urgent[0]) if self._urgent_was_sent else None
+        may_be_urgent = self._urgent_was_sent and (theirs == self.urgent_end or self._match(theirs) is None)
+        saved = self._match(theirs, self.urgent[0]) if may_be_urgent else None
         if is_urgent := saved is not None:
             self._newest = (theirs.next - 1, getattr(self.urgent.popleft(), "made", -inf))
+            self.urgent_end = None
         else:
             saved = self._match(theirs)
         is_fenced_off = opening and theirs != self.ticket.grant.position  # rule 9

@@ -66,6 +66,13 @@ impl Path {
         }
     }
 
+    /// Whether a packet of so many bytes may pass, while one with up to `more` is known not to.
+    pub fn is_tight(&self, bytes: usize, more: usize, now: Duration) -> bool {
+        let is_just_too_long =
+            |guess: Guess| (bytes + 1..=bytes + more).contains(&guess.too_long.into());
+        bytes + more > self.limit(now) && self.guess.is_some_and(is_just_too_long)
+    }
+
     /// The next packet must be short, even if that leaves it empty.
     pub fn is_testing(&self) -> bool {
         self.evidence.is_testing

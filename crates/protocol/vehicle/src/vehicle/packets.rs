@@ -4,8 +4,8 @@ use core::{ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    Age, Buffer, Expected, Extra, Extras, ExtrasBuf, Features, PACKET_OVERHEAD_BYTES, Packer,
-    PacketWriter, Position, PrivateKey, SHORT_PACKET_BYTES,
+    Age, Buffer, Expected, Extra, Extras, ExtrasBuf, Features, MAX_DATAGRAM_BYTES,
+    PACKET_OVERHEAD_BYTES, Packer, PacketWriter, Position, PrivateKey, SHORT_PACKET_BYTES,
 };
 
 use super::{Stage, Vehicle};
@@ -26,6 +26,8 @@ struct Filled {
     is_urgent: bool,
     /// When the last of the outbox's was made, or 0.
     made: u32,
+    /// Its one report may pass only if nothing is added to it.
+    is_tight: bool,
 }
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
@@ -86,14 +88,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         });
         let told_age = age.map(ExtrasBuf::age).unwrap_or_default();
         let room = limit
-            - TIME_BYTES * usize::from(self.times.urgent.is_some())
+            - self.pointer_bytes()
             - told_age.iter().bytes().len()
             - Extras::FALLING_BEHIND.bytes().len()
                 * usize::from(is_falling_behind(self, start.next));
         let longest = match (is_opening, self.flight.path.is_testing()) {
             (true, _) if opens_at.is_none() => 0,
             (true, _) => limit - PACKET_OVERHEAD_BYTES - OPENING_EXTRAS_BYTES,
-            (false, true) => limit - PACKET_OVERHEAD_BYTES,
+            (false, true) => limit - PACKET_OVERHEAD_BYTES - self.pointer_bytes(),
             (false, false) => usize::MAX,
         };
 
@@ -121,6 +123,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             end,
             is_urgent,
             made,
+            is_tight,
         } = filled;
         let (reports, outbox_end) = (
             (end.next - start.next) as u8,
@@ -149,7 +152,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             && self.may_use(Features::AGES)
             && let places @ 1.. = self.times.overtaken_by(end.next.saturating_sub(1), made)
         {
+            writer = writer.within(if is_tight { limit } else { MAX_DATAGRAM_BYTES });
             writer.attach(&ExtrasBuf::overtaken_by(places).iter());
+            writer = writer.within(limit);
         }
         if is_falling_behind(self, end.next) {
             writer.attach(&Extras::FALLING_BEHIND);
@@ -196,13 +201,18 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if !is_opening && keys.wants_renewal(end.next, now) {
             self.handshakes.request(now);
         }
-        if let Some(urgent) = self.urgent_mut() {
-            urgent.is_in_doubt |= is_urgent;
+        if let Some(urgent) = self.urgent_mut().filter(|_| is_urgent) {
+            urgent.take_place(end);
         }
         Some(Transmit {
             len,
             sent: Sent::Packet { header, expected },
         })
+    }
+
+    /// The room to keep for [`ExtrasBuf::overtaken_by`].
+    fn pointer_bytes(&self) -> usize {
+        TIME_BYTES * usize::from(self.times.urgent.is_some())
     }
 
     fn attach_opening_extras(&self, writer: &mut PacketWriter<'_>) {
@@ -231,25 +241,33 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let may_pack = self.may_use(Features::PACKING)
             && start.next + 1 < until + u64::from(self.has_urgent());
         let (front, mut end, mut last_made) = (self.held().start, start, 0);
-        // On a narrow path a report goes without its time, sooner than not at all.
-        let longest_dated = match self.may_use(Features::AGES) {
-            true => longest.min(self.flight.path.limit(now) - PACKET_OVERHEAD_BYTES),
-            false => 0,
-        };
+        let (may_date, pointer_bytes) = (self.may_use(Features::AGES), self.pointer_bytes());
+        let (path, mut is_tight) = (self.flight.path, false);
+        // A packet's last report is taken for its newest, so none that was made after the urgent one goes ahead of it.
+        let urgent_made = self.with_urgent(|_, made| made).unwrap_or(u32::MAX);
         let mut take_all = |push: &mut dyn FnMut(&[u8], u32) -> bool| {
             let mut take = |end: Position, it: &[u8], made| {
-                let age_s = self.times.age_of(made, now)
-                    * u32::from(it.len() + TIME_BYTES <= longest_dated);
-                (it.len() <= longest && push(it, age_s)).then(|| (end.after(it), made))
+                // On a narrow path a report goes without its time, sooner than not at all.
+                let is_bare = end == start
+                    && path.is_tight(
+                        PACKET_OVERHEAD_BYTES + it.len(),
+                        TIME_BYTES + pointer_bytes,
+                        now,
+                    );
+                is_tight |= is_bare;
+                let age_s = self.times.age_of(made, now) * u32::from(may_date && !is_bare);
+                let bytes = it.len() + TIME_BYTES * usize::from(age_s > 0);
+                (bytes <= longest && push(it, age_s)).then(|| (end.after(it), made))
             };
             while end.next < until {
                 let index = (end.next - front) as usize;
-                match self
-                    .outbox
-                    .with_dated_report(index, |it, made| take(end, it, made))
-                {
-                    Some(Some(taken)) => (end, last_made) = taken,
-                    Some(None) => return None,
+                let take_if_ahead = |it: &[u8], made| {
+                    (end.next < self.sent_end || made <= urgent_made).then(|| take(end, it, made))
+                };
+                match self.outbox.with_dated_report(index, take_if_ahead) {
+                    Some(Some(Some(taken))) => (end, last_made) = taken,
+                    Some(Some(None)) => return None,
+                    Some(None) => break,
                     None => {
                         self.hole = end.next;
                         return None;
@@ -275,6 +293,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             end: after_urgent.unwrap_or(end),
             is_urgent: after_urgent.is_some(),
             made: last_made,
+            is_tight,
         }
     }
 

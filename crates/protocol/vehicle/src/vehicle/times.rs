@@ -14,7 +14,7 @@ pub(super) struct Times {
     at_boot: u32,
     has_met_the_outbox: bool,
     /// When the last urgent report was pushed. What follows it in that second is dated in the next, and so is not taken to be older.
-    pub urgent_pushed: u32,
+    urgent_pushed: u32,
     /// The sequence number and the time of the last urgent report that was saved.
     pub urgent: Option<(u64, u32)>,
 }
@@ -45,9 +45,9 @@ impl Times {
         Position { hash, ..end }
     }
 
-    fn read_note(note: Position) -> Option<(u64, u32)> {
+    pub fn read_note(note: Position) -> Option<(u64, u32)> {
         let made = u128::from_le_bytes(note.hash).try_into().ok()?;
-        Some((note.next.checked_sub(1)?, made))
+        Some((note.next.saturating_sub(1), made))
     }
 }
 
@@ -63,14 +63,31 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// The time by the vehicle's clock, which after a boot goes on from its last report at least.
     pub(super) fn date(&mut self, now: Duration) -> u32 {
         if !core::mem::replace(&mut self.times.has_met_the_outbox, true) {
-            let last = |it: &O| it.with_dated_report(it.len().checked_sub(1)?, |_, made| made);
-            let last = last(&self.outbox).max(self.urgent_outbox().and_then(last));
-            self.times.at_boot += last.unwrap_or(0).saturating_sub(self.times.at(now));
             let note = self.urgent_outbox().and_then(O::position);
             let urgent = note.and_then(Times::read_note);
+            let last_urgent = (self.urgent_outbox().and_then(last_made))
+                .or(urgent.map(|(_, made)| made))
+                .unwrap_or(0);
+            // What followed an urgent report may be dated a second ahead, which must not add up over many boots.
+            let last = last_made(&self.outbox)
+                .map(|it| it - u32::from(it.checked_sub(1) == Some(last_urgent)));
+            let last = last.max(self.has_urgent().then_some(last_urgent));
+            self.times.at_boot += last.unwrap_or(0).saturating_sub(self.times.at(now));
+            self.times.urgent_pushed = last_urgent;
             self.times.urgent = urgent.filter(|(_, made)| *made <= self.times.at(now));
         }
         let date = self.times.at(now);
         date.saturating_add((date == self.times.urgent_pushed).into())
     }
+
+    /// The same for an urgent report. It is dated in the next second only if a report before it is.
+    pub(super) fn date_urgent(&mut self, now: Duration) -> u32 {
+        let latest = self.date(now);
+        self.times.urgent_pushed = self.times.at(now);
+        (last_made(&self.outbox).unwrap_or(0)).clamp(self.times.urgent_pushed, latest)
+    }
+}
+
+fn last_made(outbox: &impl Outbox) -> Option<u32> {
+    outbox.with_dated_report(outbox.len().checked_sub(1)?, |_, made| made)
 }

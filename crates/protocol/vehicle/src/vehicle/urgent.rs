@@ -2,7 +2,8 @@
 //!
 //! A report has no sequence number until it is sent. So an urgent one takes the next, in the same session, and servers
 //! see nothing new. Nothing is sent beyond it until it is saved. The session is therefore always at some run of the
-//! outbox's reports, with or without one urgent report after them, and a position's hash says which.
+//! outbox's reports, with or without one urgent report after them, and a position's hash says which. Where the next
+//! report in the outbox has the same bytes the hash cannot say, so the urgent report's place is stored before it is sent.
 //!
 //! What was sent before must normally be saved first. If that would take more than a packet, the vehicle handshakes, and
 //! opens the new ticket with the urgent report alone. That fences off the rest, and if they got there first it saves nothing.
@@ -18,7 +19,8 @@ use crate::{
 };
 
 pub(super) struct Urgent<O> {
-    /// Its position is only ever the session's while its front report is known to end there.
+    /// Its position is the session's only while its front report is known to be saved, and to end there. Before that it is
+    /// the [`place`] that the report was last sent to, and afterwards a [note](Times::note).
     pub outbox: O,
     /// Its front report may have been sent, in this boot or another.
     pub is_in_doubt: bool,
@@ -26,7 +28,37 @@ pub(super) struct Urgent<O> {
     pub opens_at: Option<Position>,
 }
 
+/// Says that the front report was sent to end at `end`. No session's hash is like it.
+fn place(mut end: Position) -> Position {
+    end.hash[8..].fill(u8::MAX);
+    end
+}
+
 impl<O: Outbox> Urgent<O> {
+    /// Call it before sending the front report in a packet that ends at `end`.
+    pub fn take_place(&mut self, end: Position) {
+        self.is_in_doubt = true;
+        if self.outbox.position() != Some(place(end)) {
+            // If this fails, the worst that can follow is that it changes places with a report of the same bytes.
+            let _ = self.store(place(end));
+        }
+    }
+
+    fn store(&mut self, position: Position) -> Result<(), O::Error> {
+        self.outbox.release(0, position)?; // So that it does not count as a renumbering.
+        self.outbox.number_from(position)
+    }
+
+    fn has_place(&self, end: Position) -> bool {
+        self.outbox.position().map(place) == Some(place(end))
+    }
+
+    /// Where the front report took the session, if an ack has said.
+    fn saved_at(&self) -> Option<Position> {
+        let is_a_sessions = |it: &Position| *it != place(*it) && Times::read_note(*it).is_none();
+        self.outbox.position().filter(is_a_sessions)
+    }
+
     /// Erases the front report, which took the session to `end`, and gives its time.
     fn release(&mut self, end: Position) -> Result<u32, O::Error> {
         let made = self
@@ -50,10 +82,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             outbox,
             opens_at: None,
         };
-        // The power failed before the last step of `release_with_urgent`.
-        let own = urgent.outbox.position();
-        if let Some(end) = own.filter(|_| urgent.is_in_doubt && own == self.outbox.position()) {
-            urgent.release(end)?;
+        match urgent.saved_at() {
+            // This storage was once an ordinary outbox.
+            Some(end) if urgent.outbox.is_empty() => urgent.store(Times::note(end, 0))?,
+            // The last step of `release_with_urgent` failed, or the power did.
+            Some(end) if end.next <= self.held().start => drop(urgent.release(end)?),
+            _ => {}
         }
         self.urgent = Some(boxed(urgent));
         if self.has_urgent() {
@@ -66,8 +100,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// return, whatever the outbox holds. Its sequence number is then lower than those of the older reports that it has overtaken.
     /// Several go in order, one a round trip. It is refused as full if there is no [outbox for it](Self::set_urgent_outbox).
     pub fn push_urgent(&mut self, report: &[u8], now: Duration) -> Result<(), PushError<O::Error>> {
-        let (was_waiting, made) = (self.has_urgent(), self.date(now));
-        self.times.urgent_pushed = self.times.at(now);
+        let (was_waiting, made) = (self.has_urgent(), self.date_urgent(now));
         let pushed = self
             .urgent_mut()
             .ok_or(PushError::Full)?
@@ -118,6 +151,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// Call it on a welcome. An urgent report opens the ticket only from a position that the vehicle can account for.
+    /// Nor does it race an older packet that has the same bytes in that place, since no ack could say which had won.
     pub(super) fn offer_to_urgent(&mut self, position: Position) {
         if self.has_urgent()
             && self.outbox.position().is_none()
@@ -125,38 +159,44 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         {
             self.sent_end = position.next;
         }
-        let is_known = self.has_urgent()
-            && self.outbox.position().is_some()
-            && self.position_if_sent(position.next) == Some(Some(position));
+        let is_known = self.has_urgent() && self.is_reached_by_outbox(position);
+        let has_rival = (self.with_urgent(|it, _| position.after(it)))
+            .is_some_and(|end| self.is_reached_by_outbox(end));
         if let Some(urgent) = self.urgent_mut() {
-            urgent.opens_at = is_known.then_some(position);
+            let may_open = is_known && !has_rival && !urgent.has_place(position);
+            urgent.opens_at = may_open.then_some(position);
         }
+    }
+
+    /// Whether ordinary reports that may have been sent take the session to `position` by themselves.
+    fn is_reached_by_outbox(&self, position: Position) -> bool {
+        self.position_if_sent(position.next) == Some(Some(position))
     }
 
     /// Erases the reports that take the session to `end` if the last of them is the urgent one, and says whether it did.
     pub(super) fn release_with_urgent(&mut self, end: Position) -> Result<bool, O::Error> {
         let (front, is_opening) = (self.held().start, self.stage == Stage::Opening);
-        let before = end
-            .next
-            .checked_sub(1)
-            .filter(|_| self.is_urgent_in_doubt());
+        // Under an open ticket it follows all that has been sent.
+        let may_be_last = self.is_urgent_in_doubt() && (is_opening || end.next > self.sent_end);
+        let before = end.next.checked_sub(1).filter(|_| may_be_last);
         let Some(before) = before.and_then(|seq| self.position_if_sent(seq)) else {
             return Ok(false);
         };
         let count = (end.next - 1 - front) as usize;
+        let has_place = self.urgent.as_ref().is_some_and(|it| it.has_place(end));
         let is_saved = match before.map(|before| self.with_urgent(|it, _| before.after(it) == end))
         {
-            Some(Some(is_saved)) if is_saved => true,
-            // No hash can be taken across a hole, so the last may be of either kind. Both are kept, and one is saved twice.
-            None if is_opening && count <= self.outbox.countable() => false,
-            // The urgent report is itself a hole, and nothing else accounts for the position.
-            Some(None) if is_opening && self.position_if_sent(end.next) != Some(Some(end)) => true,
+            _ if !has_place && self.is_reached_by_outbox(end) => return Ok(false),
+            Some(Some(true)) => true,
+            // No hash can be taken across a hole. Unless this is its place the last may be of either kind, so both are kept.
+            None if is_opening && count <= self.outbox.countable() => has_place,
+            // The urgent report is itself a hole.
+            Some(None) if is_opening => true,
             _ => return Ok(false),
         };
         // Each step is durable before the next, and a boot can tell how far they got.
         if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {
-            urgent.outbox.release(0, end)?;
-            urgent.outbox.number_from(end)?;
+            urgent.store(end)?;
         }
         self.outbox.release(count, end)?;
         self.sent_end = self.sent_end.max(end.next);
@@ -176,9 +216,11 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         };
         // An empty opening packet may have overtaken one that has the report, and that can still be saved.
         urgent.is_in_doubt &= urgent.opens_at == Some(position) && !is_hole;
-        match is_hole {
-            true => urgent.outbox.discard_holes(),
-            false => Ok(0),
+        if !is_hole {
+            return Ok(0);
         }
+        // The next must not inherit its place.
+        urgent.outbox.release(0, Times::note(position, 0))?;
+        urgent.outbox.discard_holes()
     }
 }

@@ -24,6 +24,20 @@ fn errors(world: &World) -> Vec<f64> {
     saved.map(error).collect()
 }
 
+/// As a map finds it.
+fn newest(world: &World) -> Vec<u8> {
+    let session = &world.group.session;
+    session.saved[session.saved.len() - 1 - session.made.last().unwrap().1 as usize].clone()
+}
+
+fn out_of_coverage() -> World {
+    let mut world = World::connected(1, HOUR);
+    let urgent = MemoryOutbox::new(9);
+    world.vehicle.set_urgent_outbox(urgent).unwrap();
+    world.link = Link::DOWN;
+    world
+}
+
 fn return_to_coverage(world: &mut World) {
     world.link = Link::default();
     world.vehicle.link_is_back();
@@ -115,10 +129,6 @@ fn the_last_report_saved_always_leads_to_the_newest() {
         if reboots {
             world.reboot();
         }
-        let newest = |world: &World| {
-            let session = &world.group.session;
-            session.saved[session.saved.len() - 1 - session.made.last().unwrap().1 as usize].clone()
-        };
         while world.vehicle.pending() > 0 {
             assert_eq!(newest(&world), b"here");
             world.run_for(ms(10));
@@ -141,4 +151,53 @@ fn a_report_that_only_just_fits_a_narrow_path_goes_without_its_time() {
         ..Link::default()
     };
     world.assert_all_saved_once();
+}
+
+/// Bug 846.
+#[test]
+fn the_newest_is_found_after_any_run_of_urgent_and_ordinary_reports() {
+    let runs = (0..64).map(|kinds| (kinds, 6, secs(3)));
+    for (kinds, count, pause) in runs.chain([(0b011, 3, ms(0)), (0b101, 3, ms(0))]) {
+        for reboots in [false, true] {
+            let mut world = out_of_coverage();
+            for nth in 0..count {
+                match kinds >> nth & 1 {
+                    1 => world.push_urgent(&[nth]),
+                    _ => world.push_dated_bytes(vec![nth]),
+                }
+                world.run_for(pause);
+                if reboots {
+                    world.reboot();
+                }
+            }
+            return_to_coverage(&mut world);
+            assert_eq!(newest(&world), [count - 1], "{kinds:b} {reboots}");
+        }
+    }
+}
+
+/// Bugs 1002 and 1040.
+#[test]
+fn a_backlog_keeps_its_times_and_leads_to_the_newest_on_a_path_that_has_room_for_that() {
+    for (mtu, length) in [(750, 650), (576, 500), (400, 340), (280, 215), (256, 200)] {
+        let mut world = out_of_coverage();
+        for nth in 0..60 {
+            world.push_dated([100, 100, length][nth % 3]);
+        }
+        world.run_for(secs(100));
+        world.push_urgent(b"here");
+        world.link = Link {
+            mtu: Some(mtu),
+            ..Link::default()
+        };
+        world.assert_all_saved_once();
+
+        let errors = errors(&world);
+        // A packet may wait beyond a gap for 3 s.
+        assert!(
+            errors.iter().all(|it| (0.0..5.1).contains(it)),
+            "{mtu}: {errors:?}"
+        );
+        assert_eq!(newest(&world), b"here", "{mtu}");
+    }
 }

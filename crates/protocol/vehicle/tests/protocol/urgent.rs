@@ -229,8 +229,86 @@ fn one_whose_opening_packet_arrives_after_an_empty_one_is_saved_once() {
     world.assert_all_saved_once();
 }
 
+/// Bug 840.
+#[test]
+fn the_ack_of_an_ordinary_report_with_the_same_bytes_does_not_erase_it() {
+    for is_lost in [true, false] {
+        let mut world = world(1);
+        world.report_every(secs(1), 1);
+        for report in ["door open", "at the depot"] {
+            world.push_bytes(report.as_bytes());
+            world.transmit();
+        }
+        world.push_urgent(b"door open");
+        world.link.loses_every = is_lost.then_some(1);
+        world.transmit();
+        world.link = Link::default();
+
+        world.assert_all_saved_once();
+        assert!(world.acks().all(|it| it.renumbered.is_none()));
+    }
+}
+
+#[test]
+fn it_and_an_ordinary_report_with_the_same_bytes_keep_their_own_times_through_a_reboot() {
+    for urgent_is_first in [true, false] {
+        let mut world = world(1);
+        world.report_every(secs(1), 1);
+        world.link.loses_all_replies = true;
+        if !urgent_is_first {
+            world.push_dated_bytes(vec![7; 1024]);
+        } else {
+            world.vehicle.hold_for(1000 * HOUR);
+            (0..3).for_each(|_| world.push_dated_bytes(vec![7; 1024]));
+        }
+        world.run_for(secs(100));
+        world.link.loses_every = (!urgent_is_first).then_some(1);
+        world.push_urgent(&[7; 1024]);
+        world.run_for(secs(1));
+        assert_eq!(world.group.session.saved.len(), 2);
+        world.reboot();
+        world.link = Link::default();
+
+        world.assert_all_saved_once();
+        let made = &world.group.session.made;
+        let recent = made.iter().filter(|(at, _)| *at > 100.0);
+        assert_eq!(recent.count(), 1, "{made:?}");
+    }
+}
+
+/// Bug 1041.
+#[test]
+fn one_whose_erasure_failed_is_not_sent_again_after_a_later_boot() {
+    let mut world = world(1);
+    world.push_urgent(b"SOS");
+    let mut urgent = world.vehicle.urgent_outbox().unwrap().clone();
+    world.drain();
+    let end = world.vehicle.outbox().position().unwrap();
+    urgent.number_from(end).unwrap();
+    world.report_every(secs(1), 1);
+
+    world.reboot();
+    world.vehicle.set_urgent_outbox(urgent).unwrap();
+    world.assert_all_saved_once();
+}
+
 #[test]
 fn every_report_of_either_kind_is_saved_once_and_in_its_order_through_any_mix_of_faults() {
+    mix_faults(World::push, |nth| {
+        format!("urgent {nth} ").repeat([1, 1, 80][nth % 3]).into()
+    });
+}
+
+#[test]
+fn so_it_is_when_nearly_all_have_the_same_bytes() {
+    let push = |world: &mut World, _| {
+        let letter = world.rng.random_range(0..2);
+        world.push_dated_bytes(vec![letter; 300]);
+    };
+    mix_faults(push, |nth| vec![nth as u8 % 2; 300]);
+}
+
+fn mix_faults(push: fn(&mut World, usize), urgent_report: fn(usize) -> Vec<u8>) {
     for seed in 0..400 {
         let mut world = world(seed);
         for nth in 0..150 {
@@ -249,7 +327,7 @@ fn every_report_of_either_kind_is_saved_once_and_in_its_order_through_any_mix_of
                 }
                 24..27 => world.link.loses_all_replies ^= true,
                 27..33 => world.group.busy_ms = world.rng.random_bool(0.2).then_some(300),
-                33..40 => (0..100).for_each(|_| world.push(60)),
+                33..40 => (0..100).for_each(|_| push(&mut world, 60)),
                 // Any old packet may yet arrive, and at the worst moment.
                 40..60 if !world.sent.is_empty() => {
                     let from = world
@@ -260,12 +338,9 @@ fn every_report_of_either_kind_is_saved_once_and_in_its_order_through_any_mix_of
                         world.group.receive(&old.bytes, world.now);
                     }
                 }
-                60..75 => {
-                    let times = [1, 1, 80][nth % 3];
-                    world.push_urgent(format!("urgent {nth} ").repeat(times).as_bytes());
-                }
+                60..75 => world.push_urgent(&urgent_report(nth)),
                 75..77 => world.vehicle.hold_for(secs(nth as u64 % 3)),
-                _ => world.push([1, 80, 1024][nth % 3]),
+                _ => push(&mut world, [1, 80, 1024][nth % 3]),
             }
             let pause = [ms(0), ms(30), ms(120), secs(3)][world.rng.random_range(..4_usize)];
             world.run_for(pause);

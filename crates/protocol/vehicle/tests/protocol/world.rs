@@ -146,13 +146,16 @@ impl World {
 
     pub fn push_dated(&mut self, length: usize) {
         let report: Vec<u8> = (0..length).map(|_| self.rng.random()).collect();
+        self.push_dated_bytes(report);
+    }
+
+    pub fn push_dated_bytes(&mut self, report: Vec<u8>) {
         self.vehicle.push_at(&report, self.now).unwrap();
         self.made_at.insert(report.clone(), self.now);
         self.pushed.push(report.clone());
         self.waiting.push_back((self.now, report));
     }
 
-    /// It must be unlike every report that is not urgent.
     pub fn push_urgent(&mut self, report: &[u8]) {
         self.made_at.insert(report.to_vec(), self.now);
         self.vehicle.push_urgent(report, self.now).unwrap();
@@ -204,9 +207,15 @@ impl World {
 
     pub fn assert_all_saved_once(&mut self) {
         self.drain();
-        let saved = self.group.session.saved.iter().cloned();
-        let (urgent, others): (Vec<_>, Vec<_>) =
-            saved.partition(|it| self.pushed_urgent.contains(it));
+        let urgent_acks = self.acks().filter(|it| it.was_urgent);
+        let urgent_seqs = HashSet::<u64>::from_iter(urgent_acks.map(|it| it.released.end - 1));
+        let (mut urgent, mut others) = (Vec::new(), Vec::new());
+        for (seq, report) in (0..).zip(self.group.session.saved.iter().cloned()) {
+            match urgent_seqs.contains(&seq) {
+                true => urgent.push(report),
+                false => others.push(report),
+            }
+        }
         assert!(
             others == self.pushed && urgent == self.pushed_urgent,
             "seed {}: saved is not what was pushed",
