@@ -1135,7 +1135,7 @@ components:
           next: { type: integer, description: "With `saved`, `passed`, `conflict` and `gap`: how many reports the session has." }
           hash: { $ref: "#/components/schemas/RunningHash" }
           retry_after_ms: { type: integer, description: With `try_again` and `over_quota`. }
-          writer: { type: integer, description: "With `fenced`: the one that has taken over." }
+          writer: { type: integer, description: "With `fenced`: the one that has taken over. For a claim, which is a part with `next` 1099511627775 and a hash of zeros, it may be the caller's own number." }
     Replacement:
       type: object
       required: [name, session, key, workshop, at_ms, first_seq, key_replacements, state, revoked]

@@ -43,13 +43,13 @@ class Broker:
         assert len(self.link.recv(4, socket.MSG_WAITALL)) == 4
 
     def publish(self, topic, text):
-        self.ask(0x32, bytes([0, len(topic)]) + topic.encode() + b"\0\1" + text.encode())
+        self.ask(0x32, bytes([0, len(topic.encode())]) + topic.encode() + b"\0\1" + text.encode())
 
-    def bridge(self, topic="fleet/+/reports"):
+    def bridge(self, topic="fleet/+/reports", *more):
         """Returns once it has subscribed."""
         options = "--broker", f"{self.host}:{PORT}", "--topic", topic, "--rejects", self.rejects
         options += "--credentials", f"{self.group.dir}/credentials/depot.gateway"
-        bridge = run(self.group.command("bridge", "mqtt", *options), stderr=sp.PIPE, text=True)
+        bridge = run(self.group.command("bridge", "mqtt", *options, *more), stderr=sp.PIPE, text=True)
         next(line for line in bridge.stderr if "subscribed" in line)
         return bridge
 

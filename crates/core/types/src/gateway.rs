@@ -30,6 +30,12 @@ impl GatewayPart {
     /// As many as a packet can have. A part is taken whole, so this bounds how far it can overdraw a quota.
     pub const MAX_REPORTS: usize = u8::MAX as usize;
 
+    /// No session gets this far. A part that expects it is a *claim*: it is fenced by a writer of its own number too.
+    pub const CLAIM: Position = Position {
+        next: (1 << 40) - 1,
+        hash: [0; 16],
+    };
+
     /// What is wrong with it, if no shard could take it.
     pub fn fault(&self) -> Option<String> {
         let is_bad = |it: &&Bytes| !(1..=MAX_REPORT_BYTES).contains(&it.len());
@@ -58,7 +64,7 @@ pub enum PartOutcome {
     Gap(Position),
     /// The session has gone beyond the part's last number, so its bytes can no longer be compared.
     Passed(Position),
-    /// This later writer has taken over.
+    /// This writer has taken over. It is a later one, unless the part is a [claim](GatewayPart::CLAIM).
     Fenced(u32),
     /// There is no such session, or it has not been given to this gateway.
     NotGiven,

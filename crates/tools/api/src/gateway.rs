@@ -54,6 +54,12 @@ pub struct Part {
 }
 
 impl Part {
+    /// Takes the session over for this writer alone. The answer is [`Outcome::Gap`], with where it stands. It is
+    /// [`Outcome::Fenced`] if the session has seen this writer's number before, even in an earlier try of this claim.
+    pub fn claim(session: SessionId) -> Self {
+        Self::new(session, Some(types::GatewayPart::CLAIM), Vec::new())
+    }
+
     /// For a session that is expected to stand at `position`.
     pub fn new(session: SessionId, position: Option<Position>, reports: Vec<Payload>) -> Self {
         Self {

@@ -63,10 +63,23 @@ impl Topic {
         )
     }
 
+    /// Not `rumqttc::matches`, which panics if a topic's first letter is not ASCII, and matches none that begins with `$`.
+    fn matches(&self, topic: &str) -> bool {
+        let mut levels = topic.split('/');
+        for wanted in self.filter.split('/') {
+            match (wanted, levels.next()) {
+                ("#", _) => return true,
+                (_, Some(level)) if wanted == "+" || wanted == level => {}
+                _ => return false,
+            }
+        }
+        levels.next().is_none()
+    }
+
     fn message(&self, publish: &Publish) -> Message {
         let name = publish.topic.split('/').nth(self.name_at);
         Message {
-            vehicle: match rumqttc::matches(&publish.topic, &self.filter) {
+            vehicle: match self.matches(&publish.topic) {
                 true => (name.and_then(|it| it.parse().ok())).ok_or(Message::NO_SUCH_VEHICLE),
                 false => Err("it is for another --topic that has had this --client-id"),
             },
@@ -181,5 +194,27 @@ fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<Delivery>) -> an
         }
         drop(connection);
         thread::sleep(RECONNECT_AFTER);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_topic_is_matched_level_by_level() {
+        for (filter, topic, matches) in [
+            ("+/reports", "Ölwagen/reports", true),
+            ("$aws/things/+/reports", "$aws/things/van/reports", true),
+            ("fleet/+/#", "fleet/van", true),
+            ("fleet/+/#", "fleet/van/door/rear", true),
+            ("fleet/+/#", "fleet", false),
+            ("fleet/+", "fleet/van/", false),
+            ("fleet/+/door", "fleet/van/ignition", false),
+            ("fleet/+", "", false),
+        ] {
+            let filter = Topic::parse(filter).unwrap();
+            assert_eq!(filter.matches(topic), matches, "{topic}");
+        }
     }
 }

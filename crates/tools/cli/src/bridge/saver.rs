@@ -4,19 +4,29 @@ use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     io::{self, Write},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{bail, ensure};
-use api::gateway::{Batch, MAX_REPORTS_IN_A_PART, Outcome, Part, Payload};
+use api::{
+    Refusal,
+    gateway::{Batch, MAX_REPORTS_IN_A_PART, Outcome, Part, Payload},
+};
 use authority::Name;
 use wire::{MAX_REPORT_BYTES, Position, SessionId};
 
 use super::{Message, Rejects};
-use crate::{group::Group, times};
+use crate::{
+    group::{Group, is_given_up},
+    text::count,
+    times,
+};
 
 /// Each look-up asks every site, so a few dozen at once hide that.
 const LOOK_UPS_AT_A_TIME: usize = 32;
+const TELL_OF_A_STALL_EVERY: Duration = Duration::from_secs(10);
+
+type Unsaved<'a> = BTreeMap<SessionId, VecDeque<&'a Message>>;
 
 pub struct Saver {
     group: Group,
@@ -24,6 +34,7 @@ pub struct Saver {
     rejects: Rejects,
     /// Only vehicles that the group knows, so the fleet bounds these.
     sessions: HashMap<Name, SessionId>,
+    /// Of the sessions that this bridge alone has claimed under `writer`.
     positions: HashMap<SessionId, Position>,
 }
 
@@ -33,11 +44,9 @@ impl Saver {
     pub const MAX_MESSAGES: usize = 4000;
 
     pub fn new(group: Group, rejects: Rejects) -> Self {
-        // The run before this one may have begun in this very second.
-        thread::sleep(Duration::from_millis(1000 - times::now().0 % 1000));
         Self {
             group,
-            writer: (times::now().0 / 1000) as u32,
+            writer: next_second(),
             rejects,
             sessions: HashMap::new(),
             positions: HashMap::new(),
@@ -46,10 +55,10 @@ impl Saver {
 
     /// Once this returns, each of `messages` is saved, or is on disk among the rejects.
     pub fn save(&mut self, messages: &[Message]) -> anyhow::Result<()> {
-        self.look_up(messages)?;
-        let mut unsaved = BTreeMap::<_, VecDeque<_>>::new();
+        let unknown = self.look_up(messages)?;
+        let mut unsaved = Unsaved::new();
         for message in messages {
-            let known = |name| self.sessions.get(name).ok_or(&Message::NO_SUCH_VEHICLE);
+            let known = |name| self.sessions.get(name).ok_or_else(|| &unknown[name]);
             let session = message.vehicle.as_ref().and_then(known);
             match session {
                 Err(why) => self.rejects.add(message, why),
@@ -59,35 +68,63 @@ impl Saver {
                 Ok(&session) => unsaved.entry(session).or_default().push_back(message),
             }
         }
-        while !unsaved.is_empty() {
-            let wait = self.try_once(&mut unsaved)?;
+        loop {
+            unsaved = self.save_as_this_writer(unsaved)?;
+            if unsaved.is_empty() {
+                return self.rejects.sync();
+            }
+            // No part is in doubt now, so every session can be claimed afresh.
+            self.writer = next_second().max(self.writer + 1);
+            self.positions.clear();
+        }
+    }
+
+    /// Returns the messages of sessions that had this writer's number already. Another bridge may have it too, and
+    /// its report would be taken for a repeat of an equal one of ours.
+    fn save_as_this_writer<'a>(&mut self, mut unsaved: Unsaved<'a>) -> anyhow::Result<Unsaved<'a>> {
+        let (mut contested, mut said_at) = (Unsaved::new(), Instant::now());
+        while let Some(first) = unsaved.keys().next() {
+            if said_at.elapsed() > TELL_OF_A_STALL_EVERY {
+                let vehicles = count(unsaved.len(), "vehicle");
+                let news = format!(
+                    "still trying: all messages wait for those of {vehicles}; see `wrenfield vehicle {first}`, and `wrenfield status`"
+                );
+                writeln!(io::stderr(), "{news}").ok();
+                said_at = Instant::now();
+            }
+            let wait = self.try_once(&mut unsaved, &mut contested)?;
             unsaved.retain(|_, messages| !messages.is_empty());
             thread::sleep(wait);
         }
-        self.rejects.sync()
+        Ok(contested)
     }
 
     /// A part that was not saved is the same at the next try, so it is saved once even if this try got through.
     /// Returns how long to wait before that.
-    fn try_once(
+    fn try_once<'a>(
         &mut self,
-        unsaved: &mut BTreeMap<SessionId, VecDeque<&Message>>,
+        unsaved: &mut Unsaved<'a>,
+        contested: &mut Unsaved<'a>,
     ) -> anyhow::Result<Duration> {
         let part = |(&session, messages): (&SessionId, &VecDeque<&Message>)| {
-            let position = self.positions.get(&session).copied();
-            let next = messages
-                .iter()
-                .take(position.map_or(0, |_| MAX_REPORTS_IN_A_PART));
+            let Some(&position) = self.positions.get(&session) else {
+                return Part::claim(session);
+            };
+            let next = messages.iter().take(MAX_REPORTS_IN_A_PART);
             let reports = next.map(|it| Payload(it.payload.clone())).collect();
-            Part::new(session, position, reports)
+            Part::new(session, Some(position), reports)
         };
         let batch = Batch {
             writer: self.writer,
             parts: unsaved.iter().map(part).collect(),
         };
         let save = |server: &api::Client| server.save_batch(&batch);
-        // Asking the group costs a second call, to check on the server first.
-        let outcomes = save(&self.group.last_to_answer()).or_else(|_| self.group.insist(save))?;
+        // Asking the group costs a second call, to check on the server first. But it is patient, and a claim cannot be repeated.
+        let has_claim = unsaved.keys().any(|it| !self.positions.contains_key(it));
+        let outcomes = match (!has_claim).then(|| save(&self.group.last_to_answer())) {
+            Some(Ok(outcomes)) => outcomes,
+            _ => self.group.insist(save)?,
+        };
         ensure!(
             outcomes.len() == batch.parts.len(),
             "a server left some parts unanswered"
@@ -103,6 +140,12 @@ impl Saver {
                 Outcome::Saved(at) => {
                     messages.drain(..part.reports.len());
                     self.positions.insert(session, at.into());
+                }
+                Outcome::Gap(at) if part.reports.is_empty() => {
+                    self.positions.insert(session, at.into());
+                }
+                Outcome::Fenced { writer } if writer == self.writer => {
+                    contested.insert(session, std::mem::take(messages));
                 }
                 Outcome::Conflict(at) | Outcome::Gap(at) | Outcome::Passed(at) => {
                     let warning = format!(
@@ -130,11 +173,13 @@ impl Saver {
             .any(|it| matches!(it, Outcome::TryAgain { .. }))
         {
             self.group.move_on();
+            self.group.find_another_server();
         }
         Ok(waits.into_iter().min().unwrap_or_default())
     }
 
-    fn look_up(&mut self, messages: &[Message]) -> anyhow::Result<()> {
+    /// Says of each name that has no session why it has none.
+    fn look_up(&mut self, messages: &[Message]) -> anyhow::Result<HashMap<Name, &'static str>> {
         let names = messages.iter().filter_map(|it| it.vehicle.as_ref().ok());
         let mut new = Vec::from_iter(names.filter(|it| !self.sessions.contains_key(*it)));
         new.sort_unstable();
@@ -142,8 +187,8 @@ impl Saver {
         let find_each = |names: &[&Name]| {
             let mut group = self.group.clone();
             let find = |name: &&Name| {
-                let session = group.insist(|server| server.find(name.as_str()))?;
-                Ok(session.map(|it| ((*name).clone(), it)))
+                let session = group.insist(|server| session_of(name, server))?;
+                Ok(((*name).clone(), session))
             };
             names.iter().map(find).collect::<anyhow::Result<Vec<_>>>()
         };
@@ -155,7 +200,33 @@ impl Saver {
                 .map(|it| it.join().expect("a call does not panic"));
             found.collect::<anyhow::Result<Vec<_>>>()
         })?;
-        self.sessions.extend(found.into_iter().flatten().flatten());
-        Ok(())
+        let mut unknown = HashMap::new();
+        for (name, session) in found.into_iter().flatten() {
+            match session {
+                Ok(session) => self.sessions.extend([(name, session)]),
+                Err(why) => unknown.extend([(name, why)]),
+            }
+        }
+        Ok(unknown)
     }
+}
+
+/// The inner error is about this name alone, and so is no reason to stop.
+fn session_of(
+    name: &Name,
+    server: &api::Client,
+) -> Result<Result<SessionId, &'static str>, api::Error> {
+    Ok(match server.find(name.as_str()) {
+        Err(api::Error::Refused(Refusal::AmbiguousName(_))) => {
+            Err("that name has more than one session")
+        }
+        answer if is_given_up(&answer) => Err("the vehicle's shard has been given up"),
+        answer => answer?.ok_or(Message::NO_SUCH_VEHICLE),
+    })
+}
+
+/// Waits for it, since an earlier writer may have taken this one.
+fn next_second() -> u32 {
+    thread::sleep(Duration::from_millis(1000 - times::now().0 % 1000));
+    (times::now().0 / 1000) as u32
 }

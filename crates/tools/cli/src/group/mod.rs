@@ -311,7 +311,7 @@ impl Group {
 
     /// Tries one member that we were not told of, and forgets the removed ones if it answers. Only one,
     /// since the members' own addresses may all be out of reach from here.
-    fn find_another_server(&mut self) {
+    pub fn find_another_server(&mut self) {
         let lock = |latest: &Arc<Mutex<Option<PublicDirectory>>>| latest.lock().ok()?.clone();
         let Some(PublicDirectory { layout, .. }) = self.directory.as_ref().and_then(lock) else {
             return;

@@ -99,6 +99,7 @@ fn a_batch_is_saved_once_through_any_server_and_only_by_its_vehicles_latest_writ
     ));
     assert!(matches!(one(6, first[0].clone()), Outcome::Passed(_)));
     assert_saved(one(6, Part::new(van, None, Vec::new())), &["a", "b", "c"]);
+    assert_eq!(one(6, Part::claim(van)), Outcome::Fenced { writer: 6 });
     for stranger in [own, SessionId(1), SessionId(900 << 48)] {
         assert_eq!(one(6, part(stranger, &[], &["a"])), Outcome::NotGiven);
     }

@@ -67,7 +67,9 @@ impl Leader {
             return PartOutcome::NotGiven;
         } else if session.revoked || view.is_given_up {
             return PartOutcome::Revoked;
-        } else if writer < last_writer {
+        } else if writer < last_writer
+            || writer == last_writer && part.expected == Some(GatewayPart::CLAIM)
+        {
             return PartOutcome::Fenced(last_writer);
         } else if last_writer == 0
             && unsaved(part, session.position).is_ok_and(|new| new.len() < part.reports.len())
