@@ -255,6 +255,10 @@ impl Client {
 
     /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been registered.
     pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
+        // Only a name is safe in a URL. No escaping would make `..` so.
+        if !types::Name::is_valid(name) {
+            return Ok(None);
+        }
         let found: Option<Vehicle> = self.read(
             (QueryKind::Session, None),
             || self.request(Method::GET, &format!("vehicles/{name}")),
@@ -592,6 +596,11 @@ impl Client {
 
     /// Has the shard of every site that is added from now on revoke this name.
     pub fn block_name(&self, name: &str) -> Result<Progress, Error> {
+        let name = name.parse::<types::Name>().map_err(|why| Error::Rejected {
+            address: self.address.to_string(),
+            status: 400,
+            message: why.to_string(),
+        })?;
         self.call(self.request(Method::PUT, &format!("blocked-names/{name}")))
     }
 

@@ -99,3 +99,26 @@ fn the_list_the_latest_reports_and_a_span_of_time_are_right_after_a_split_and_a_
         &["later than --since"],
     );
 }
+
+/// Bug 921.
+#[test]
+fn text_that_is_no_name_finds_and_blocks_no_vehicle() {
+    let group = Group::new();
+    group.enroll("van-7");
+    let client = group.api(1);
+    for word in [
+        "van-7#2",
+        "van-7?",
+        "cab/../van-7",
+        "van-%37",
+        "van-7\n",
+        "..",
+        "",
+    ] {
+        assert_eq!(client.look_up(word).unwrap(), None, "{word}");
+        assert_mentions(
+            &client.block_name(word).unwrap_err().to_string(),
+            &["a name is"],
+        );
+    }
+}
