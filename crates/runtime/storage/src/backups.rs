@@ -65,6 +65,15 @@ pub fn shards(store: &Store, group: u64) -> Result<Vec<ShardId>, Error> {
     Ok(folders.iter().filter_map(shard).collect())
 }
 
+/// The shards that have objects or a hold, and so should have a backup.
+pub fn owed(store: &Store, group: u64) -> Result<BTreeSet<ShardId>, Error> {
+    let holds = store.folders_in(&format!("group-{group:016x}/holds"))?;
+    let folders = store.folders_in(&format!("group-{group:016x}"))?;
+    let archived = folders.iter().filter_map(|it| it.strip_prefix("shard-"));
+    let numbers = archived.chain(holds.iter().map(String::as_str));
+    Ok(numbers.flat_map(str::parse).map(ShardId).collect())
+}
+
 /// The rank of one shard's.
 pub fn latest_of(store: &Store, group: u64, shard: ShardId) -> Result<Option<Rank>, Error> {
     Ok(ranks(store, group, shard)?.pop_last())

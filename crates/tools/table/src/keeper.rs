@@ -94,13 +94,6 @@ impl<'a> Keeper<'a> {
         self.vehicles.create()?;
 
         let mut failures = Vec::from_iter(self.look_for_a_new_history().err());
-        // An operator may have taken a lost shard's backup away. It is then treated as one that cannot be read.
-        if let Some(restored) = &self.restored {
-            for id in self.reports.shards().difference(&restored.listed) {
-                let ranks = self.latest.entry(id.prefix()).or_default();
-                ranks.entry(*id).or_default();
-            }
-        }
         // If keepers never reached the end of a round, the log would grow, and each would take longer to start.
         if self.followed.is_empty() {
             failures.extend(self.reports.tidy(self.keep, std::iter::empty()).err());
@@ -144,8 +137,13 @@ impl<'a> Keeper<'a> {
         Vec::from_iter(withdrawn.map(|()| self.followed.extend(prefixes)).err())
     }
 
-    /// Without a child's backup, its vehicles would go back to what its parent knew. So none is ever forgotten.
+    /// Without a child's backup, its vehicles would go back to what its parent knew. So none is ever forgotten,
+    /// and one that had gone before this keeper started is treated as one that cannot be read.
     fn list_backups(&mut self) -> Result<()> {
+        for shard in backups::owed(self.store, self.group)?.union(&self.reports.shards()) {
+            let ranks = self.latest.entry(shard.prefix()).or_default();
+            ranks.entry(*shard).or_default();
+        }
         for (shard, rank) in backups::latest(self.store, self.group)? {
             let ranks = self.latest.entry(shard.prefix()).or_default();
             ranks.insert(shard, rank);
@@ -233,10 +231,13 @@ impl<'a> Keeper<'a> {
             let restored = self.restored.get_or_insert_with(|| Restored {
                 rank,
                 history: opened.value.history,
-                listed: layout.shards.keys().copied().collect(),
+                listed: BTreeSet::new(),
                 read: BTreeSet::new(),
             });
-            restored.read.extend((restored.rank == rank).then_some(id));
+            if restored.rank == rank {
+                restored.listed.extend(layout.shards.keys());
+                restored.read.insert(id);
+            }
         }
         Ok(backup)
     }
