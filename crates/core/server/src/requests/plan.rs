@@ -7,7 +7,7 @@ use keys::SeriesSecret;
 use wire::{Prefix, SessionId, ShardId};
 
 use super::{
-    registration::{check_among, shards_of_namesakes},
+    registration::{check_among, check_keys, shards_of_namesakes},
     serving::serving,
 };
 use crate::{
@@ -148,6 +148,7 @@ fn plan_as_listed(
         Request::Register { vehicles, .. } | Request::RegisterOverRevoked(vehicles) => {
             let named = vehicles.iter().map(|it| (it.0, &it.2));
             check_among(named, gossip.directory().group_version())?;
+            check_keys(vehicles.iter().map(|it| (it.0, it.1)))?;
             let logs = vehicles
                 .iter()
                 .map(|&(session, ..)| log_of(session))

@@ -138,6 +138,19 @@ pub(super) fn check_among<'a>(
     Ok(())
 }
 
+/// Refuses one call's vehicles if a session comes with two keys, as it would in two calls.
+pub(super) fn check_keys<K: Copy + PartialEq>(
+    vehicles: impl Iterator<Item = (SessionId, K)>,
+) -> Result<(), Refusal> {
+    let mut keys = BTreeMap::new();
+    for (session, key) in vehicles {
+        if *keys.entry(session).or_insert(key) != key {
+            return Err(Refusal::SessionTaken(session));
+        }
+    }
+    Ok(())
+}
+
 /// The open shards that would have a session with the same hash as one of these.
 pub(super) fn shards_of_namesakes(sessions: &[SessionId], layout: &Layout) -> BTreeSet<LogId> {
     let is_concerned = |shard: &ShardId| {
