@@ -38,6 +38,12 @@ def verdict(broken, summary):
     sys.exit(bool(broken))
 
 
+def need(fact, otherwise):
+    if not fact:
+        sys.exit(f"set-up failed: {otherwise}")
+    return fact
+
+
 def cannot_tell(why):
     print(f"skipped: {why}")
     sys.exit()

@@ -126,8 +126,9 @@ impl Process {
     }
 
     /// Whose keys open the API from now on.
-    pub fn follow_access(&self, directory: &Arc<Directory>) -> Arc<http::Access> {
-        let access = Arc::new(http::Access::new(self.holder.clone(), directory.clone()));
+    pub fn follow_access(&self, server: &server::Server) -> Arc<http::Access> {
+        let access = http::Access::new(self.holder.clone(), server.directory().clone());
+        let access = Arc::new(access.with_redirects(server.redirects().clone()));
         self.api.follow(access.clone());
         access
     }

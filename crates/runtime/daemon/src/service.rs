@@ -100,7 +100,7 @@ impl<'p> Service<'p> {
         };
         let server = Server::start(setup, saved, clock::now());
         Ok(Self {
-            access: process.follow_access(server.directory()),
+            access: process.follow_access(&server),
             process,
             server,
             mesh,
@@ -289,8 +289,10 @@ impl<'p> Service<'p> {
 
     /// From the server's own directory, which may be later than the last one that it handed out.
     fn refresh_access(&mut self) {
-        if !Arc::ptr_eq(&self.access.directory, self.server.directory()) {
-            self.access = self.process.follow_access(self.server.directory());
+        if !Arc::ptr_eq(&self.access.directory, self.server.directory())
+            || self.access.redirects != *self.server.redirects()
+        {
+            self.access = self.process.follow_access(&self.server);
         }
     }
 

@@ -11,10 +11,10 @@ use std::{sync::Arc, time::Duration};
 use directory::{Directory, DiskSpace, Layout, ServerId};
 use replication::Replica;
 
+pub use self::redirects::Redirects;
 pub(crate) use self::{
     disk_levels::{DiskLevels, LowDiskPolicy},
     gossip::Gossip,
-    redirects::Redirects,
     scrubbed::Scrubbed,
 };
 use crate::{

@@ -4,11 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use directory::{Directory, Layout, Phase};
+use directory::{Directory, Layout, LogId, Phase};
 use wire::{SessionId, ShardId};
 
-#[derive(Clone, Default)]
-pub(crate) struct Redirects {
+use crate::Refusal;
+
+/// What a server knows of splits beyond its directory.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Redirects {
     children: BTreeMap<ShardId, [ShardId; 2]>,
     /// Whatever a thief has said is forgotten with the next one.
     series: u16,
@@ -16,12 +19,17 @@ pub(crate) struct Redirects {
 
 impl Redirects {
     /// Returns whether that is news.
-    pub fn note(&mut self, shard: ShardId, children: [ShardId; 2], directory: &Directory) -> bool {
+    pub(crate) fn note(
+        &mut self,
+        shard: ShardId,
+        children: [ShardId; 2],
+        directory: &Directory,
+    ) -> bool {
         is_unrecorded(shard, &directory.layout)
             && self.children.insert(shard, children) != Some(children)
     }
 
-    pub fn follow(&mut self, directory: &Directory) {
+    pub(crate) fn follow(&mut self, directory: &Directory) {
         let series = directory.latest_series();
         let is_same_series = std::mem::replace(&mut self.series, series) == series;
         self.children
@@ -40,6 +48,27 @@ impl Redirects {
     #[inline]
     pub fn shard_of(&self, session: SessionId, layout: &Layout) -> Option<ShardId> {
         layout.shard_of_given(session, |shard| self.has_closed(shard, layout))
+    }
+
+    /// Where to send a call about a session. [`Refusal::NoSuchShard`] goes by `layout` alone, which may lack a new site.
+    pub fn route(&self, session: SessionId, layout: &Layout) -> Result<ShardId, Refusal> {
+        self.shard_of(session, layout)
+            .ok_or_else(|| match session.prefix().root() {
+                // This server may not have heard that it has opened.
+                root if layout.shards.contains_key(&root) => {
+                    Refusal::Unavailable(LogId::Shard(root))
+                }
+                _ => Refusal::NoSuchShard(session),
+            })
+    }
+
+    /// The shards to which [`Self::shard_of`] leads.
+    pub fn open_shards(&self, layout: &Layout) -> Vec<ShardId> {
+        let heirs = |shard| match layout.shards[&shard].children {
+            Some(children) if self.has_closed(shard, layout) => children.to_vec(),
+            _ => vec![shard],
+        };
+        layout.open_shards().flat_map(heirs).collect()
     }
 }
 

@@ -601,6 +601,11 @@ impl Open {
             (Call::Query(Query::Roots), None) => {
                 Ok(Answer::Roots(directory.layout.roots().collect()))
             }
+            // Nobody asked for this call. It stands for a request of any kind, which may be for a site that we have missed.
+            (Call::RefuseUnlessAdded { .. }, _) => Err(Refusal::Unavailable(LogId::Control)),
+            (Call::AtShard(_), silent) if let Some(&log) = silent.or(self.answered.first()) => {
+                Err(Refusal::Unavailable(log))
+            }
             // Only a reply that no honest shard gives leaves a read with nobody to ask.
             _ if let Some(pass) = self.pass => Err(Refusal::Unavailable(pass.log)),
             // Or a registration that had stopped half way would pass for one that is done.

@@ -24,6 +24,7 @@ pub(super) fn plan(
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     let of_cursor = match &request {
         Request::Query(query) => query.shard().map(ShardId::prefix),
+        Request::Mail(types::mail::Request::Follow { cursor, .. }) => Some(cursor.shard.prefix()),
         _ => None,
     };
     let planned = plan_as_listed(request, gossip, redirects);
@@ -77,18 +78,7 @@ fn plan_as_listed(
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     check_is_current(&request, gossip)?;
     let layout = &gossip.directory().layout;
-    let log_of = |session: SessionId| {
-        redirects
-            .shard_of(session, layout)
-            .map(LogId::Shard)
-            .ok_or_else(|| match session.prefix().root() {
-                // This server may not have heard that it has opened.
-                root if layout.shards.contains_key(&root) => {
-                    Refusal::Unavailable(LogId::Shard(root))
-                }
-                _ => Refusal::NoSuchShard(session),
-            })
-    };
+    let log_of = |session| redirects.route(session, layout).map(LogId::Shard);
     let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
     // If any of them has closed since, its reply adds its children.
     let to_open_shards = |call| Ok((call, serving(layout, layout.open_shards())));

@@ -65,6 +65,10 @@ impl Server {
         self.cx.directory()
     }
 
+    pub fn redirects(&self) -> &crate::Redirects {
+        &self.cx.redirects
+    }
+
     /// What it tells the control group of itself.
     pub fn status(&self) -> ServerStatus {
         let health = self.health();

@@ -4,8 +4,7 @@ use std::mem;
 
 use directory::GroupVersion;
 use replication::Replica;
-use types::ShardRequest;
-use types::mail::Request;
+use types::{ShardRequest, WorkshopRequest, mail::Request};
 
 use super::{
     Shard,
@@ -54,7 +53,16 @@ impl Shard {
                     Some(_) => rpc.reply(log, requester, id, reply),
                     None => leader.withhold(requester, ResponseBody::Reply { id, reply }),
                 }
-                return Ok(());
+                // That was no answer to such a call, which is told below to try again.
+                if !matches!(
+                    body,
+                    RequestBody::Call {
+                        call: Call::AtShard(_),
+                        ..
+                    }
+                ) {
+                    return Ok(());
+                }
             }
             _ => {}
         }
@@ -302,6 +310,15 @@ fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
 fn id_to_redirect(body: &RequestBody) -> Option<u64> {
     match body {
         RequestBody::Verdicts(_) => Some(0),
+        // As for packets, the caller only learns where to send the next. It must not take one child's answer for the whole.
+        RequestBody::Call {
+            call: Call::AtShard(request),
+            ..
+        } => match **request {
+            // A root goes on counting after it has closed.
+            ShardRequest::Workshop(WorkshopRequest::Count { .. }) => None,
+            _ => Some(0),
+        },
         RequestBody::Call { id, call, .. } => matches!(
             call,
             Call::Ping

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use api::{Ended, Holder, Identity, Revoked, WallTime};
 use directory::Directory;
+use server::Redirects;
 
 use super::failure::Unavailable;
 use crate::clock;
@@ -18,6 +19,8 @@ pub struct Access {
     /// Leaves out the keys that are later than the list's.
     ended: Revoked,
     pub directory: Arc<Directory>,
+    /// For [routing](super::routing), which goes by the same directory.
+    pub redirects: Redirects,
 }
 
 impl Access {
@@ -34,7 +37,12 @@ impl Access {
             ended: Revoked(ended.collect()),
             revoked: Revoked::from(&directory.signed.credentials),
             directory,
+            redirects: Redirects::default(),
         }
+    }
+
+    pub fn with_redirects(self, redirects: Redirects) -> Self {
+        Self { redirects, ..self }
     }
 
     /// Whether the key counts. What its role may call is for `roles` to say.

@@ -2,16 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use api::{Holder, Identity, InitialVoters, Progress};
+use api::{Holder, Identity, Progress};
 use axum::{Extension, Json, response::IntoResponse};
-use directory::{Directory, LogId};
-use server::{Answer, Refusal, Request};
+use directory::Directory;
+use server::{Refusal, Request};
 use tokio::{sync::oneshot, time};
-use types::{ShardAnswer, ShardRequest};
-use wire::ShardId;
 
 use super::{
-    access::LatestAccess,
+    access::{Access, LatestAccess},
+    answers::Expected,
     call::{Call, Responder, Snapshot, TIMEOUT},
     failure::{Failure, Reply, Unavailable},
     shares::Share,
@@ -52,22 +51,27 @@ impl Caller {
         matches!(self.holder.identity, Identity::Admin(_))
     }
 
-    /// This server's copy, with no trip to the loop.
-    pub fn directory(&self) -> Result<Arc<Directory>, Unavailable> {
-        let directory = self.access.borrow().as_ref().map(|it| it.directory.clone());
-        directory.ok_or(Unavailable::NotRunning)
+    /// What this server knows, with no trip to the loop.
+    pub fn access(&self) -> Result<Arc<Access>, Unavailable> {
+        self.access.borrow().clone().ok_or(Unavailable::NotRunning)
     }
 
-    /// A shard that is silent, or that has split, is worth asking again.
-    pub async fn ask_shard(
+    pub fn directory(&self) -> Result<Arc<Directory>, Unavailable> {
+        Ok(self.access()?.directory.clone())
+    }
+
+    pub async fn ask<T: Expected>(&self, request: Request) -> Result<T, Failure> {
+        Ok(self.try_ask(request).await??)
+    }
+
+    /// For a handler that looks into the refusal.
+    pub async fn try_ask<T: Expected>(
         &self,
-        shard: ShardId,
-        request: ShardRequest,
-    ) -> Result<ShardAnswer, Failure> {
-        let request = Request::AtShard(shard, request.into());
-        match self.call(|it| Call::Ask(request, it)).await?? {
-            Answer::OfShard(answer) => Ok(answer),
-            _ => Err(Refusal::Unavailable(LogId::Shard(shard)).into()),
+        request: Request,
+    ) -> Result<Result<T, Refusal>, Unavailable> {
+        match self.call(|it| Call::Ask(request, it)).await? {
+            Ok(answer) => T::from_answer(answer).map(Ok),
+            Err(refusal) => Ok(Err(refusal)),
         }
     }
 
@@ -94,30 +98,13 @@ impl Caller {
     }
 }
 
-pub async fn ask(Extension(caller): Api, request: Request) -> Reply {
-    Ok(
-        match caller
-            .call(|responder| Call::Ask(request, responder))
-            .await??
-        {
-            Answer::Reports(_)
-            | Answer::Feed(_)
-            | Answer::Found(_)
-            | Answer::Roots(_)
-            | Answer::Span(_)
-            | Answer::OfShard(_)
-            | Answer::Mail(_)
-            | Answer::Vehicles(_) => {
-                unreachable!("the calls that read reports take their own answers")
-            }
-            Answer::Summary(summary) => Json(summary).into_response(),
-            Answer::Status(status) => Json(status).into_response(),
-            Answer::InitialVoters(incarnations) => {
-                Json(InitialVoters { incarnations }).into_response()
-            }
-            Answer::WaitingFor(waiting_for) => Json(Progress { waiting_for }).into_response(),
-        },
-    )
+/// Carries out a command, and replies with its progress.
+pub async fn ask(api: Api, command: Request) -> Reply {
+    ask_for::<Progress>(api, command).await
+}
+
+pub async fn ask_for<T: Expected + serde::Serialize>(api: Api, request: Request) -> Reply {
+    Ok(Json(api.ask::<T>(request).await?).into_response())
 }
 
 pub async fn look<T: serde::Serialize>(Extension(caller): Api, pick: fn(Snapshot) -> T) -> Reply {

@@ -14,7 +14,7 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 use server::{
-    Answer, Query, Request,
+    Request,
     mail::{self, Action, Cursor, MAX_VEHICLES_IN_A_CALL, Sender, Sending},
 };
 use wire::SessionId;
@@ -23,7 +23,7 @@ use super::{
     call::Call,
     caller::{Api, Caller},
     failure::{Failure, Reply},
-    reports,
+    routing,
     session_path::Session,
 };
 
@@ -140,9 +140,7 @@ async fn feed(
         let only_from = sender_of(&caller);
         return ask(&caller, mail::Request::Follow { cursor, only_from }).await;
     }
-    let Answer::Roots(roots) = reports::ask(&caller, Query::Roots, 0).await? else {
-        unreachable!("the roots were asked for")
-    };
+    let roots = routing::roots(&caller).await?;
     let start = |shard| CursorText(Cursor { shard, after: 0 });
     let page = Commands {
         next: roots.into_iter().map(start).collect(),
@@ -152,12 +150,6 @@ async fn feed(
 }
 
 async fn ask(caller: &Caller, request: mail::Request) -> Reply {
-    let call = |responder| Call::Ask(Request::Mail(request), responder);
-    match caller.call(call).await?? {
-        Answer::Mail(answer) => Ok(Json(Commands::from(answer)).into_response()),
-        _ => Err(Failure::new(
-            StatusCode::BAD_GATEWAY,
-            "a shard answered another call",
-        )),
-    }
+    let answer: mail::Answer = caller.ask(Request::Mail(request)).await?;
+    Ok(Json(Commands::from(answer)).into_response())
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use api::{BackupDelay, Progress};
 use axum::{Extension, Json, response::IntoResponse};
 use directory::CredentialList;
-use server::{Answer, Refusal, Request};
+use server::{Refusal, Request};
 use tokio::time::{self, Instant};
 use wire::SessionId;
 
-use super::{call::Call, caller::Api, failure::Reply};
+use super::{caller::Api, failure::Reply};
 
 /// A new leader's first backup comes within this. After it, the caller is told to call again.
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -17,23 +17,17 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Carries out a `command` that changes `session`, and then confirms it.
 pub async fn carry_out(api: Api, session: SessionId, command: Request) -> Reply {
-    match api
-        .call(|responder| Call::Ask(command, responder))
-        .await??
-    {
-        Answer::WaitingFor(logs) if logs.is_empty() => {
-            once_safe(api, Request::ConfirmBackup(session)).await
-        }
-        Answer::WaitingFor(logs) => progress(logs),
-        _ => unreachable!("it was a command"),
+    let Progress { waiting_for } = api.ask(command).await?;
+    match waiting_for.is_empty() {
+        true => once_safe(api, Request::ConfirmBackup(session)).await,
+        false => progress(waiting_for),
     }
 }
 
 /// Puts records of credentials in force here, and then confirms them. The shards hear of them without the control group.
 pub async fn publish(api: Api, list: CredentialList) -> Reply {
     let command = Request::Credentials(list.clone());
-    api.call(|responder| Call::Ask(command, responder))
-        .await??;
+    let _: Progress = api.ask(command).await?;
     once_safe(api, Request::ConfirmCredentials(list)).await
 }
 
@@ -57,10 +51,10 @@ fn progress(waiting_for: Vec<directory::LogId>) -> Reply {
 /// Whatever goes wrong here, the caller must learn that the change is in force.
 async fn await_store(Extension(caller): Api, question: Request) -> Result<(), Refusal> {
     let (deadline, mut delay) = (Instant::now() + MAX_WAIT, BackupDelay::Unanswered);
-    let ask = || caller.call(|responder| Call::Ask(question.clone(), responder));
+    let ask = || caller.try_ask(question.clone());
     while let Ok(answer) = time::timeout_at(deadline, ask()).await {
         delay = match answer {
-            Ok(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => return Ok(()),
+            Ok(Ok(Progress { waiting_for })) if waiting_for.is_empty() => return Ok(()),
             Ok(Err(Refusal::NotBackedUp(delay))) => delay,
             Ok(Err(refusal @ (Refusal::NoSuchShard(_) | Refusal::NotFinalised))) => {
                 return Err(refusal);

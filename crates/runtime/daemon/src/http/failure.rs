@@ -43,6 +43,8 @@ pub enum Unavailable {
     UnknownRegion,
     #[error("this server has not heard that yours has been added; try again, or ask another")]
     NotAMember,
+    #[error("a peer gave an answer that does not fit this call; try again, or ask another server")]
+    WrongAnswer,
     #[error("{}", Refusal::NotCurrent)]
     NotCurrent,
 }

@@ -7,15 +7,17 @@ use api::{
     gateway::{self, Batch, MAX_PARTS, Outcome, Outcomes, Part},
 };
 use axum::{Extension, Json, http::StatusCode, response::IntoResponse};
+use directory::LogId;
 use futures_util::{StreamExt, stream};
+use server::Request;
 use tokio::sync::Semaphore;
-use types::{GatewayBatch, GatewayPart, PartOutcome, ShardAnswer, ShardRequest};
+use types::{GatewayBatch, GatewayPart, PartOutcome, ShardRequest};
 use wire::{Fingerprint, Position, PublicKey, ShardId};
 
 use super::{
     caller::{Api, Caller},
     failure::{Failure, Reply},
-    vehicles,
+    routing,
 };
 
 /// Four such batches fit in a caller's share of calls.
@@ -44,30 +46,22 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, why)
         })?;
 
-    let directory = caller.directory()?;
+    let sessions = Vec::from_iter(parts.iter().map(|it| it.session));
+    let (shards, directory) = (
+        routing::shards_of(&caller, &sessions).await?,
+        caller.directory()?,
+    );
     let mut outcomes = vec![PartOutcome::NOT_NOW; parts.len()];
     let mut by_shard = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-    let mut unplaced = Vec::new();
-    for (place, part) in parts.into_iter().enumerate() {
-        match directory.layout.shard_of(part.session) {
-            Some(shard)
-                if directory
-                    .layout
-                    .has_given_up(directory::LogId::Shard(shard)) =>
-            {
+    for (place, (part, shard)) in parts.into_iter().zip(shards).enumerate() {
+        match shard {
+            Ok(shard) if directory.layout.has_given_up(LogId::Shard(shard)) => {
                 outcomes[place] = PartOutcome::Revoked
             }
-            Some(shard) => by_shard.entry(shard).or_default().extend([(place, part)]),
-            None => unplaced.push((place, part.session.prefix())),
+            Ok(shard) => by_shard.entry(shard).or_default().extend([(place, part)]),
+            Err(refusal) if refusal.is_transient() => {}
+            Err(_) => outcomes[place] = PartOutcome::NotGiven,
         }
-    }
-    // This server may only have missed a new site, and a gateway gives up on a vehicle that is not its own.
-    if !unplaced.is_empty()
-        && let Ok(shards) = vehicles::open_shards(&caller).await
-    {
-        let prefixes = HashSet::<_>::from_iter(shards.iter().map(|it| it.prefix()));
-        unplaced.retain(|(_, prefix)| !prefixes.contains(prefix));
-        (unplaced.into_iter()).for_each(|(place, _)| outcomes[place] = PartOutcome::NotGiven);
     }
     let calls = by_shard.into_iter().map(|(shard, (places, parts))| {
         let answer = ask(caller.clone(), shard, GatewayBatch { writer, parts });
@@ -117,10 +111,10 @@ async fn ask(
     shard: ShardId,
     batch: GatewayBatch,
 ) -> Result<Vec<PartOutcome>, Failure> {
-    match caller.ask_shard(shard, ShardRequest::Gateway(batch)).await {
-        Ok(ShardAnswer::Parts(outcomes)) => Ok(outcomes),
-        Err(failure) if !failure.is_transient() => Err(failure),
-        _ => Ok(Vec::new()),
+    let request = Request::AtShard(shard, ShardRequest::Gateway(batch).into());
+    match caller.ask(request).await {
+        Err(failure) if failure.is_transient() => Ok(Vec::new()),
+        outcomes => outcomes,
     }
 }
 

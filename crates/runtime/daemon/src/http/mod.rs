@@ -2,6 +2,7 @@
 //! signals. Readers have a second and admins a third, and both give way to the loop.
 
 mod access;
+mod answers;
 mod bodies;
 mod call;
 mod caller;
@@ -15,6 +16,7 @@ mod pipeline;
 mod reports;
 mod roles;
 mod routes;
+mod routing;
 mod scopes;
 mod session_path;
 mod sessions;

@@ -19,15 +19,18 @@ use axum::{
     },
     response::IntoResponse,
 };
+use directory::LogId;
 use futures_util::stream;
-use server::{Answer, Query, Refusal, Request, Span};
+use server::{FeedPage, Query, Refusal, Request, Span};
 use tokio::time;
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use super::{
+    answers::Expected,
     call::Call,
     caller::{Api, Caller},
     failure::{Failure, Reply},
+    routing,
     session_path::Session,
 };
 
@@ -124,11 +127,10 @@ async fn shortest_run(
             until: dates.end,
             after: runs.back().map_or(GroupTime(0), |run| run.until),
         };
-        match ask(caller, query, 0).await? {
-            Answer::Span(run) if run.from < run.until => runs.push_back(run),
-            Answer::Span(none) if runs.is_empty() => return Ok(none),
-            Answer::Span(_) => break,
-            _ => unreachable!("a span was asked for"),
+        match ask::<Span>(caller, query, 0).await? {
+            run if run.from < run.until => runs.push_back(run),
+            none if runs.is_empty() => return Ok(none),
+            _ => break,
         }
     }
     while runs.len() > 1 && is_empty(caller, session, runs[runs.len() - 1]).await? {
@@ -148,9 +150,7 @@ async fn is_empty(caller: &Caller, session: SessionId, run: Span) -> Result<bool
         start: Start::From(run.first),
         limit: 1,
     };
-    let Answer::Reports(page) = ask(caller, query, 0).await? else {
-        unreachable!("reports were asked for")
-    };
+    let page: server::Page = ask(caller, query, 0).await?;
     let is_within = |it: &server::Report| (run.from..run.until).contains(&it.position);
     Ok(page.kept_from.is_none() && !page.reports.iter().any(is_within))
 }
@@ -178,19 +178,12 @@ impl Pages {
         };
         let limit = self.left.min(in_range).try_into().unwrap_or(u32::MAX);
         let session = self.session;
-        let answer = ask(
-            &self.caller,
-            Query::Reports {
-                session,
-                start,
-                limit,
-            },
-            waits,
-        )
-        .await?;
-        let Answer::Reports(mut page) = answer else {
-            unreachable!("reports were asked for")
+        let query = Query::Reports {
+            session,
+            start,
+            limit,
         };
+        let mut page: server::Page = ask(&self.caller, query, waits).await?;
         let beyond = page
             .reports
             .iter()
@@ -210,10 +203,13 @@ impl Pages {
 }
 
 /// In an overload it waits for as long as it is told to, and asks again, up to `waits_left` times.
-pub async fn ask(caller: &Caller, query: Query, mut waits_left: usize) -> Result<Answer, Failure> {
+pub async fn ask<T: Expected>(
+    caller: &Caller,
+    query: Query,
+    mut waits_left: usize,
+) -> Result<T, Failure> {
     loop {
-        let call = |responder| Call::Ask(Request::Query(query), responder);
-        let answer = caller.call(call).await?;
+        let answer = caller.try_ask(Request::Query(query)).await?;
         let wait = answer.as_ref().err().and_then(Refusal::retry_after);
         match wait.filter(|_| waits_left > 0) {
             Some(wait) => time::sleep(wait).await,
@@ -248,28 +244,33 @@ pub async fn feed_cursors(
         let why = "give either `shard` or `share`, and not both";
         return Err(Failure::new(StatusCode::BAD_REQUEST, why));
     }
-    let roots = async || {
-        let ask = |responder| Call::Ask(Request::Query(Query::Roots), responder);
-        let Answer::Roots(roots) = caller.call(ask).await?? else {
-            unreachable!("the roots were asked for")
-        };
-        Ok::<_, Failure>(roots)
-    };
-    let shards = if let Some(shard) = shard {
-        let directory = caller.call(Call::Look).await?.directory;
-        // A server that has missed a new site is refused the roots, and must not deny that site's.
-        if !directory.layout.shards.contains_key(&shard) && !roots().await?.contains(&shard) {
-            let why = format!("this server knows of no shard {shard}");
-            return Err(Failure::new(StatusCode::NOT_FOUND, why));
-        }
-        vec![shard]
-    } else {
-        roots().await?
+    let shards = match shard {
+        Some(shard) => vec![existing(&caller, shard).await?],
+        None => routing::roots(&caller).await?,
     };
     let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
     let is_wanted = |shard: &_| share.is_none_or(|it| it.has(*shard));
     let cursors = shards.into_iter().filter(is_wanted).map(cursor).collect();
     Ok(Json(Cursors { cursors }).into_response())
+}
+
+/// A server that has missed a new site, or a split, must not deny its shards.
+async fn existing(caller: &Caller, shard: ShardId) -> Result<ShardId, Failure> {
+    let directory = caller.call(Call::Look).await?.directory;
+    let (layout, root) = (&directory.layout, shard.prefix().root());
+    let may_exist = match layout.shards.contains_key(&root) {
+        _ if layout.shards.contains_key(&shard) => return Ok(shard),
+        true => layout.may_yet_list(shard, directory.seeds.series()),
+        false => routing::roots(caller).await?.contains(&root),
+    };
+    match may_exist {
+        true if shard == root => Ok(shard),
+        true => Err(Refusal::Unavailable(LogId::Shard(shard)).into()),
+        false => {
+            let why = format!("this server knows of no shard {shard}");
+            Err(Failure::new(StatusCode::NOT_FOUND, why))
+        }
+    }
 }
 
 pub async fn feed_page(
@@ -294,12 +295,7 @@ pub async fn feed_page(
         names: names.unwrap_or(binary.is_none()),
         until: until_ms,
     });
-    let Answer::Feed(mut page) = caller
-        .call(|responder| Call::Ask(request, responder))
-        .await??
-    else {
-        unreachable!("the feed was asked for")
-    };
+    let mut page: FeedPage = caller.ask(request).await?;
     if binary == Some(BINARY_PAGE) {
         page.reports.forget_makings();
     }

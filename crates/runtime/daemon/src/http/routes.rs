@@ -9,12 +9,12 @@ use axum::{
     routing::{MethodRouter, delete, get, post, put},
 };
 use directory::{CredentialList, ServerId};
-use server::{Query, Request};
+use server::{GroupStatus, Query, Request, Summary};
 use wire::SessionId;
 
 use super::{
     call::Call,
-    caller::{Api, ask, look},
+    caller::{Api, ask, ask_for, look},
     commands, confirmation,
     failure::{Failure, Reply},
     gateways, metrics, reports, scopes,
@@ -56,7 +56,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/sessions/{session}",
             get(async |api: Api, Session(session)| {
                 let by_admin = api.is_admin();
-                ask(api, Request::Query(Query::Summary { session, by_admin })).await
+                let query = Query::Summary { session, by_admin };
+                ask_for::<Option<Summary>>(api, Request::Query(query)).await
             }),
         ),
         (
@@ -86,7 +87,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/vehicles/{name}", get(sessions::find)),
         (
             "/v1/status",
-            get(async |api| ask(api, Request::Status).await),
+            get(async |api| ask_for::<GroupStatus>(api, Request::Status).await),
         ),
         (
             "/v1/directory",
@@ -121,7 +122,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/bootstrap",
-            get(async |api| ask(api, Request::InitialVoters).await).post(
+            get(async |api| ask_for::<api::InitialVoters>(api, Request::InitialVoters).await).post(
                 async |api, Json(initial_voters)| {
                     ask(api, Request::Bootstrap { initial_voters }).await
                 },

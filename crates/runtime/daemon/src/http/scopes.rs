@@ -31,7 +31,10 @@ pub fn check(scope: &Scope, query: &Query, layout: &Layout) -> Result<(), Unavai
         _ if !scope.is_partial() => Some(true),
         Query::Reports { session, .. }
         | Query::Summary { session, .. }
-        | Query::Between { session, .. } => Some(scope.reaches(session, layout)),
+        | Query::Between { session, .. } => {
+            // A root that is not listed here is asked nothing. The group says whether to refuse for good.
+            Some(scope.reaches(session, layout) || check_shard(session.prefix().root()).is_none())
+        }
         Query::Feed { cursor, .. } => check_shard(cursor.shard),
         Query::Vehicles { cursor, .. } => check_shard(cursor.shard),
         Query::Find { .. } | Query::Roots => Some(true),

@@ -10,7 +10,7 @@ use axum::{
     http::StatusCode,
     response::IntoResponse,
 };
-use server::{Answer, Namesake, Query, Refusal, Request};
+use server::{Namesake, Query, Refusal, Request, Summary};
 use tracing::info;
 use wire::{Fingerprint, SessionId};
 
@@ -19,15 +19,12 @@ use super::{
     caller::{Api, Caller, ask},
     confirmation,
     failure::{Failure, Reply},
-    reports,
     session_path::Session,
 };
 
 pub async fn find(api: Api, Path(name): Path<String>) -> Reply {
     let query = Query::find(&name, api.is_admin());
-    let Answer::Found(found) = reports::ask(&api, query, 0).await? else {
-        unreachable!("a name was looked up")
-    };
+    let found: Vec<Namesake> = api.ask(Request::Query(query)).await?;
     let vehicle = Namesake::choose(&name, found.clone())?.map(|session| Vehicle {
         session,
         registered: (found.iter()).any(|it| it.session == session && it.name.is_some()),
@@ -118,29 +115,25 @@ pub async fn revoke(
 async fn ensure_known(caller: &Caller, session: SessionId) -> Result<(), Failure> {
     let by_admin = caller.is_admin();
     let request = Request::Query(Query::Summary { session, by_admin });
-    match caller
-        .call(|responder| Call::Ask(request, responder))
-        .await??
-    {
-        Answer::Summary(None) => Err(Refusal::UnknownSession(session).into()),
-        _ => Ok(()),
+    match caller.ask::<Option<Summary>>(request).await? {
+        Some(_) => Ok(()),
+        None => Err(Refusal::UnknownSession(session).into()),
     }
 }
 
 pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) -> Reply {
     let (below, by_admin) = (erase.below, api.is_admin());
     let request = Request::Query(Query::Summary { session, by_admin });
-    let look_up = |responder| Call::Ask(request, responder);
-    let saved = match api.call(look_up).await? {
-        Ok(Answer::Summary(Some(summary))) => summary.reports,
+    let saved = match api.try_ask::<Option<Summary>>(request).await? {
+        Ok(Some(summary)) => summary.reports,
         // Its shard has forgotten it, and will save no more of its reports.
         Err(Refusal::Layout(directory::LayoutError::GivenUp(_))) if erase.all => u64::MAX,
         // A restore may have lost its site. If not, the erasure is refused in the same way.
         Err(Refusal::NoSuchShard(_)) if erase.all => 0,
         Err(refusal) => return Err(refusal.into()),
         // Only a lost history knew it, and that may have left its reports in the store.
-        _ if erase.all && has_lost_a_history(&api).await? => 0,
-        _ => return Err(Refusal::UnknownSession(session).into()),
+        Ok(None) if erase.all && has_lost_a_history(&api).await? => 0,
+        Ok(None) => return Err(Refusal::UnknownSession(session).into()),
     };
     // Otherwise a repeat, or a late copy of this call, would erase reports that were saved after it.
     if below > saved {

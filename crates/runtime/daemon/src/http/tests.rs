@@ -583,6 +583,33 @@ fn a_stream_of_vehicles_follows_every_cursor_and_waits_out_an_overload() {
 }
 
 #[test]
+fn an_answer_of_the_wrong_kind_tells_the_caller_to_try_again() {
+    let group = TestGroup::found();
+    let (served, admin) = (Served::by(&group.server(1)), group.admin());
+    let mut judged = 0;
+    for (path, _) in routes::routes() {
+        let path = path.replace("{session}", &SESSION.to_string());
+        let path = path.replace("{cursor}", "v1-0-0").replace(['{', '}'], "");
+        for method in ["GET", "POST", "PUT", "DELETE"] {
+            let mut was_asked = false;
+            let (head, _) = served.raw(&admin, &format!("{method} {path}"), |call| match call {
+                Call::Ask(_, responder) => {
+                    was_asked = true;
+                    responder.answer(Ok(Answer::OfShard(types::ShardAnswer::Parts(Vec::new()))));
+                }
+                call => call.turn_away("this is a test"),
+            });
+            assert!(
+                !was_asked || head.starts_with("HTTP/1.1 503"),
+                "{method} {path}: {head}"
+            );
+            judged += usize::from(was_asked);
+        }
+    }
+    assert!(judged >= 15, "{judged}");
+}
+
+#[test]
 fn every_mistake_in_a_call_is_answered_in_json() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));

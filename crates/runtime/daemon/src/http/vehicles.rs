@@ -1,7 +1,5 @@
 //! The list of vehicles, as a page of one shard's or a stream of the whole fleet's.
 
-use std::collections::BTreeSet;
-
 use api::vehicles::{VehicleCursorText, VehiclePage, VehiclesQuery};
 use axum::{
     Extension, Json,
@@ -11,14 +9,13 @@ use axum::{
     response::IntoResponse,
 };
 use futures_util::{StreamExt, stream, stream::FuturesUnordered};
-use server::{Answer, Query};
-use wire::ShardId;
+use server::Query;
 
 use super::{
     caller::{Api, Caller},
     failure::{Failure, Reply},
     reports::{MAX_WAITS, STREAM, ask, wants_a_stream},
-    scopes,
+    routing,
 };
 
 /// Enough to hide the round trips to far shards.
@@ -61,25 +58,11 @@ pub async fn list(
 }
 
 async fn first_page(caller: &Caller) -> Result<VehiclePage, Failure> {
-    let shards = open_shards(caller).await?.into_iter();
+    let shards = routing::open_shards(caller).await?.into_iter();
     Ok(VehiclePage {
         vehicles: Vec::new(),
         next: shards.map(|it| VehicleCursorText(it.into())).collect(),
     })
-}
-
-/// This server's directory may be stale. A shard that has split since leads to its children, but nothing would lead
-/// to a new site's root, so the group is asked for those.
-pub async fn open_shards(caller: &Caller) -> Result<Vec<ShardId>, Failure> {
-    let Answer::Roots(roots) = ask(caller, Query::Roots, 0).await? else {
-        unreachable!("the roots were asked for")
-    };
-    let directory = caller.directory()?;
-    let mut shards = Vec::from_iter(directory.layout.open_shards());
-    let known = BTreeSet::from_iter(shards.iter().map(|it| it.prefix().root()));
-    shards.extend(roots.into_iter().filter(|it| !known.contains(it)));
-    shards.retain(|it| scopes::leads_to(&caller.holder.scope, *it, &directory.layout));
-    Ok(shards)
 }
 
 async fn page(
@@ -88,10 +71,10 @@ async fn page(
     latest: bool,
     waits: usize,
 ) -> Result<VehiclePage, Failure> {
-    match ask(&caller, Query::Vehicles { cursor, latest }, waits).await? {
-        Answer::Vehicles(page) => Ok(page.into()),
-        _ => unreachable!("vehicles were asked for"),
-    }
+    let query = Query::Vehicles { cursor, latest };
+    Ok(ask::<server::VehiclePage>(&caller, query, waits)
+        .await?
+        .into())
 }
 
 fn as_lines(page: &VehiclePage) -> Vec<u8> {

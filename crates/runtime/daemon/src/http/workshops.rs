@@ -16,16 +16,16 @@ use axum::{
 };
 use directory::{LayoutError, LogId};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use server::Refusal;
+use server::{Refusal, Request};
 use tracing::info;
-use types::{ListedReplacement, ShardAnswer, ShardRequest, TrackerKey, WorkshopRequest};
+use types::{ListedReplacement, ShardRequest, TrackerKey, WorkshopRequest};
 use wire::{Fingerprint, ShardId};
 
 use super::{
     caller::{Api, Caller},
     confirmation,
     failure::{Failure, Reply, Unavailable},
-    vehicles,
+    routing,
 };
 
 /// Well within a caller's share of calls.
@@ -84,7 +84,7 @@ pub async fn list(
         workshop: query.workshop,
         since: query.since_ms.unwrap_or_default(),
     };
-    let (mut shards, directory) = (vehicles::open_shards(&caller).await?, caller.directory()?);
+    let (mut shards, directory) = (routing::open_shards(&caller).await?, caller.directory()?);
     // It lets no vehicle in.
     shards.retain(|it| !directory.layout.has_given_up(LogId::Shard(*it)));
     let requests = shards.into_iter().map(|it| (it, request.clone()));
@@ -121,13 +121,14 @@ async fn ask_their_shards(
         let why = format!("give 1 to {MAX_IN_A_CALL} vehicles in a call");
         return Err(Failure::new(StatusCode::BAD_REQUEST, why));
     }
+    let sessions = Vec::from_iter(keys.iter().map(|it| it.0));
+    let shards = routing::shards_of(caller, &sessions).await?;
     let (directory, mut by_shard) = (caller.directory()?, BTreeMap::<_, Vec<_>>::new());
-    for &(session, key) in keys {
+    for (shard, &(session, key)) in shards.into_iter().zip(keys) {
+        by_shard.entry(shard?).or_default().push((session, key));
         if !caller.holder.scope.reaches(session, &directory.layout) {
             return Err(Unavailable::OutOfScope.into());
         }
-        let shard = (directory.layout.shard_of(session)).ok_or(Refusal::NoSuchShard(session))?;
-        by_shard.entry(shard).or_default().push((session, key));
     }
     let requests = by_shard.into_iter().map(|(id, keys)| (id, request(keys)));
     let requests = Vec::from_iter(requests);
@@ -148,9 +149,6 @@ async fn ask(
     shard: ShardId,
     request: WorkshopRequest,
 ) -> Result<Vec<ListedReplacement>, Failure> {
-    let answer = caller.ask_shard(shard, ShardRequest::Workshop(request));
-    match answer.await? {
-        ShardAnswer::Replacements(listed) => Ok(listed),
-        _ => Err(Refusal::Unavailable(LogId::Shard(shard)).into()),
-    }
+    let request = Request::AtShard(shard, ShardRequest::Workshop(request).into());
+    caller.ask(request).await
 }
