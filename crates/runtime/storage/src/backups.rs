@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use archive::{Error, Store};
+use archive::{Error, Store, TRANSFER_TIMEOUT};
 use directory::{HistoryRank, Manifest, Object};
 use server::{Backup, Rank};
 use wire::ShardId;
@@ -42,7 +42,7 @@ pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Erro
     for shard in shards {
         for _ in 0..MAX_READS {
             if !latest.contains_key(&shard) {
-                latest.extend(latest_of(store, group, shard)?.map(|it| (shard, it)));
+                latest.extend(ranks(store, group, shard)?.pop_last().map(|it| (shard, it)));
             }
         }
     }
@@ -120,7 +120,8 @@ fn read_file(
     is_wanted: impl Fn(&Rank) -> bool,
 ) -> Result<Option<Stored>, Error> {
     for _ in 0..MAX_READS {
-        let Some(rank) = ranks(store, group, shard)?.into_iter().rfind(&is_wanted) else {
+        let look = || Ok(ranks(store, group, shard)?.into_iter().rfind(&is_wanted));
+        let Some(rank) = find_or_rule_out(look, || store.ping(group, TRANSFER_TIMEOUT))? else {
             return Ok(None);
         };
         let path = path(group, shard, rank);
@@ -144,6 +145,20 @@ fn read_file(
     )))
 }
 
+/// What `look` finds, `None` if that is proven absent, or an error if it is unknown.
+///
+/// Requests may reach another store for a while, where everything is absent. So this looks twice, and between the looks
+/// `witness` sees something that only the real store has. No one spell can hide an object from both, and not fail that.
+fn find_or_rule_out<T>(
+    look: impl Fn() -> Result<Option<T>, Error>,
+    witness: impl FnOnce() -> Result<(), Error>,
+) -> Result<Option<T>, Error> {
+    match look()? {
+        None => witness().and_then(|()| look()),
+        found => Ok(found),
+    }
+}
+
 /// Keeps exactly these of a shard's objects from being deleted, for [`HOLD_LASTS`].
 ///
 /// The sweep reads the latest backup first and the hold second. So an object is safe once it is held, and a backup
@@ -165,18 +180,49 @@ pub fn hold(
     Ok(())
 }
 
-/// The objects that are held. A hold's age is counted up to the latest backup, so that only the store's clock matters.
+/// What a store has said of which of a shard's objects it needs. The sweep deletes none without one.
+pub(crate) struct Needs {
+    backup: Arc<Manifest>,
+    held: BTreeSet<Object>,
+}
+
+impl Needs {
+    /// `None` if there is no backup. One may then be on its way, and name anything. [`hold`] relies on the order of the reads.
+    pub fn read(store: &Store, group: u64, shard: ShardId) -> Result<Option<Self>, Error> {
+        let Some(backup) = read_manifest(store, group, shard)? else {
+            return Ok(None);
+        };
+        let gone = || Error::Unavailable(format!("the backup of shard {shard} has just gone"));
+        let witness = || latest_of(store, group, shard)?.map(drop).ok_or_else(gone);
+        let held = held_as_witnessed(store, group, shard, witness)?;
+        Ok(Some(Self { backup, held }))
+    }
+
+    /// Whether it is held, or the latest backup or one that is still on its way may name it.
+    pub fn has(&self, object: Object) -> bool {
+        self.held.contains(&object) || self.backup.may_yet_name(object)
+    }
+}
+
+/// The objects that are held.
 pub fn held(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Object>, Error> {
+    held_as_witnessed(store, group, shard, || store.ping(group, TRANSFER_TIMEOUT))
+}
+
+/// A hold's age is counted up to the latest backup, so that only the store's clock matters.
+fn held_as_witnessed(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+    witness: impl FnOnce() -> Result<(), Error>,
+) -> Result<BTreeSet<Object>, Error> {
+    let folder = holds(group, shard);
+    let look = || Ok(store.list(&folder)?.into_iter().find(|it| it.name == HOLD));
+    let Some(hold) = find_or_rule_out(look, witness)? else {
+        return Ok(BTreeSet::new());
+    };
     let backups = store.list(&format!("group-{group:016x}/backups/{shard}"))?;
-    let (folder, now) = (
-        holds(group, shard),
-        backups.iter().map(|it| it.modified).max(),
-    );
-    let listed = store.list(&folder)?;
-    if !listed
-        .iter()
-        .any(|it| it.name == HOLD && Some(it.modified + HOLD_LASTS) > now)
-    {
+    if (backups.iter()).any(|it| hold.modified + HOLD_LASTS <= it.modified) {
         return Ok(BTreeSet::new());
     }
     let names = store.read_whole(&format!("{folder}/{HOLD}"))?;

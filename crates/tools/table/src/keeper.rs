@@ -64,6 +64,7 @@ type Ranks = BTreeMap<ShardId, Rank>;
 impl<'a> Keeper<'a> {
     /// A version can be read for at least `keep` after the next has replaced it, unless a purge needs it gone.
     pub fn new(store: &'a Store, group: u64, keep: Duration) -> Self {
+        store.require_mark(group);
         Self {
             store,
             group,

@@ -1,5 +1,6 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
+mod folder;
 mod upload;
 mod versions;
 
@@ -22,7 +23,6 @@ use futures_util::{FutureExt, TryStreamExt};
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
-    local::LocalFileSystem,
     memory::InMemory,
     multipart::MultipartStore,
     path::Path as Key,
@@ -33,7 +33,10 @@ use types::Traffic;
 use url::{Host, Url};
 use xxhash_rust::xxh3::Xxh3;
 
-use self::versions::Versions;
+use self::{
+    folder::{Folder, RequiredMarks},
+    versions::Versions,
+};
 pub use self::{upload::Upload, versions::EarlierVersion};
 use crate::{Error, Location, credentials};
 
@@ -56,6 +59,7 @@ pub struct Store {
     client: Mutex<Option<Client>>,
     is_closed: watch::Sender<bool>,
     counts: Counts,
+    required_marks: RequiredMarks,
     /// By their hashes, the latest first.
     remembered: Mutex<VecDeque<Remembered>>,
 }
@@ -89,6 +93,7 @@ struct Handles {
     sent_once: Arc<dyn ObjectStore>,
     /// `None` for a folder.
     bucket: Option<Arc<dyn MultipartStore>>,
+    folder: Option<Folder>,
     /// `None` but for S3.
     versions: Option<Arc<Versions>>,
     /// `None` if requests are not signed.
@@ -100,6 +105,7 @@ impl Handles {
         Self {
             sent_once: objects.clone(),
             bucket: None,
+            folder: None,
             versions: None,
             objects,
             keys: None,
@@ -157,6 +163,7 @@ impl Store {
             client: Mutex::default(),
             is_closed: watch::Sender::new(false),
             counts: Counts::default(),
+            required_marks: RequiredMarks::default(),
             remembered: Mutex::default(),
         }
     }
@@ -240,6 +247,12 @@ impl Store {
         }
     }
 
+    /// From now on, a request about `group` fails in a folder that lacks its mark, as one that is not mounted does.
+    pub fn require_mark(&self, group: u64) {
+        let mut required = self.required_marks.lock().expect(POISONED);
+        required.insert(format!("group-{group:016x}"), mark_of(group));
+    }
+
     /// Whether [`Self::mark`] has been called for `group`.
     pub fn is_marked(&self, group: u64) -> Result<bool, Error> {
         Ok(self.size(&mark_of(group))?.is_some())
@@ -253,15 +266,10 @@ impl Store {
     /// [`Self::ping`], for a task given to [`Self::spawn`].
     pub async fn check_mark(&self, group: u64, timeout: Duration) -> Result<(), Error> {
         let mark = mark_of(group);
-        let unmarked = || {
-            Error::Unavailable(format!(
-                "it has no {mark}; is it mounted, and the right one?"
-            ))
-        };
         self.head(&mark, timeout)
             .await?
             .map(drop)
-            .ok_or_else(unmarked)
+            .ok_or_else(|| Error::Unavailable(unmarked(&mark)))
     }
 
     /// `None` if there is no such object.
@@ -292,6 +300,7 @@ impl Store {
         self.stream(name, |piece| {
             checksum.update(piece);
             pace(piece.len() as u64);
+            Ok(())
         })?;
         Ok(checksum.digest())
     }
@@ -299,11 +308,18 @@ impl Store {
     /// For an object that fits in memory, and that nobody is in a hurry for.
     pub fn read_whole(&self, name: &str) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
-        self.stream(name, |piece| bytes.extend_from_slice(piece))?;
+        self.stream(name, |piece| {
+            bytes.extend_from_slice(piece);
+            Ok(())
+        })?;
         Ok(bytes)
     }
 
-    fn stream(&self, name: &str, mut take: impl FnMut(&[u8])) -> Result<(), Error> {
+    fn stream(
+        &self,
+        name: &str,
+        mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let mut body = self
             .request(TRANSFER_TIMEOUT, self.objects()?.get(&name.into()))?
             .into_stream();
@@ -311,7 +327,7 @@ impl Store {
             self.counts
                 .bytes_read
                 .fetch_add(piece.len() as u64, Relaxed);
-            take(&piece);
+            take(&piece)?;
         }
         Ok(())
     }
@@ -361,15 +377,14 @@ impl Store {
     /// The names that [`list`](Self::list) would give. That reads a folder and then looks at each file, so of two
     /// objects of which one replaces the other meanwhile, it may give neither. This looks at no file.
     pub fn names(&self, folder: &str) -> Result<Vec<String>, Error> {
-        let Backend::Real {
-            location: Location::Folder(root),
-            ..
-        } = &self.backend
-        else {
+        let Some(root) = self.folder()? else {
             return Ok(self.list(folder)?.into_iter().map(|it| it.name).collect());
         };
-        let (root, path) = (root.clone(), root.join(folder));
-        let read = move || fs::metadata(root).and_then(|_| names_under(&path));
+        let within = folder.to_owned();
+        let read = move || {
+            let root = root.open(&within)?;
+            fs::metadata(&root.path).and_then(|_| names_under(&root.path.join(within)))
+        };
         self.counts.requests.fetch_add(1, Relaxed);
         let names = self.in_background(TRANSFER_TIMEOUT, read).and_then(|read| {
             read.map_err(|error| Error::Unavailable(format!("{folder} cannot be listed: {error}")))
@@ -423,8 +438,13 @@ impl Store {
         Ok(names.map(String::from).collect())
     }
 
-    /// Has the store copy an object, so that its bytes do not pass through this machine. The request is never repeated.
+    /// A bucket copies the object itself, so that its bytes do not pass through this machine. The request is never repeated.
     pub fn copy(&self, from: &str, to: &str) -> Result<(), Error> {
+        if self.folder()?.is_some() {
+            let mut upload = self.upload(to);
+            self.stream(from, |piece| upload.write(piece))?;
+            return upload.finish();
+        }
         self.request(
             COPY_TIMEOUT,
             self.objects_sent_once()?.copy(&from.into(), &to.into()),
@@ -461,16 +481,14 @@ impl Store {
         folder: &str,
         is_doomed: impl Fn(&str, SystemTime) -> bool,
     ) -> Result<(), Error> {
-        let Backend::Real {
-            location: Location::Folder(root),
-            ..
-        } = &self.backend
-        else {
+        let Some(root) = self.folder()? else {
             return Ok(());
         };
-        let folder = root.join(folder);
-        let within = folder.clone();
+        let (name, folder) = (folder.to_owned(), root.root.join(folder));
+        let open = move || root.open(&name).map(|it| (it.path.join(&name), it));
+        let open_to_find = open.clone();
         let find = move || {
+            let (within, _kept_open) = open_to_find()?;
             let mut found = Vec::new();
             for entry in unless_gone(fs::read_dir(within))?.into_iter().flatten() {
                 let entry = entry?;
@@ -478,7 +496,7 @@ impl Store {
                     && name.ends_with(".parquet")
                     && let Some(metadata) = unless_gone(entry.metadata())?
                 {
-                    found.push((name.to_owned(), metadata.modified()?, entry.path()));
+                    found.push((name.to_owned(), metadata.modified()?, entry.file_name()));
                 }
             }
             Ok(found)
@@ -489,12 +507,14 @@ impl Store {
                 folder.display()
             ))
         };
-        for (name, modified, path) in self
+        for (name, modified, file) in self
             .in_background(TRANSFER_TIMEOUT, find)?
             .map_err(failed)?
         {
             if is_doomed(&name, modified) {
-                let deleted = self.in_background(TRANSFER_TIMEOUT, || fs::remove_file(path))?;
+                let open = open.clone();
+                let delete = move || open().and_then(|it| fs::remove_file(it.0.join(file)));
+                let deleted = self.in_background(TRANSFER_TIMEOUT, delete)?;
                 unless_gone(deleted).map_err(failed)?;
             }
         }
@@ -624,6 +644,13 @@ impl Store {
         Ok(self.handles()?.bucket)
     }
 
+    fn folder(&self) -> Result<Option<Folder>, Error> {
+        match self.backend {
+            Backend::Real { .. } => Ok(self.handles()?.folder),
+            Backend::InMemory { .. } => Ok(None),
+        }
+    }
+
     fn versions(&self) -> Result<Option<Arc<Versions>>, Error> {
         match self.backend {
             Backend::Real { .. } => Ok(self.handles()?.versions),
@@ -660,7 +687,10 @@ impl Store {
             Some(client) => client.handles,
             None => {
                 let (location, credentials) = (location.clone(), credentials.clone());
-                self.in_background(READ_TIMEOUT, move || connect(&location, &credentials))??
+                let marks = self.required_marks.clone();
+                self.in_background(READ_TIMEOUT, move || {
+                    connect(&location, &credentials, marks)
+                })??
             }
         };
         *client = Some(Client {
@@ -676,6 +706,10 @@ impl Store {
 /// object tells them apart.
 fn mark_of(group: u64) -> String {
     format!("group-{group:016x}/.wrenfield-archive")
+}
+
+fn unmarked(mark: &str) -> String {
+    format!("it has no {mark}; is it mounted, and the right one?")
 }
 
 fn names_under(folder: &Path) -> io::Result<Vec<String>> {
@@ -722,7 +756,11 @@ impl Drop for Store {
     }
 }
 
-fn connect(location: &Location, credentials: &str) -> Result<Handles, Error> {
+fn connect(
+    location: &Location,
+    credentials: &str,
+    required: RequiredMarks,
+) -> Result<Handles, Error> {
     let (bucket, prefix, endpoint, region) = match location {
         // It is not created, since a folder that is absent is most likely one that is not mounted.
         Location::Folder(folder) => {
@@ -732,8 +770,12 @@ fn connect(location: &Location, credentials: &str) -> Result<Handles, Error> {
                     folder.display()
                 ))
             };
-            let files = LocalFileSystem::new_with_prefix(folder).map_err(absent)?;
-            return Ok(Handles::local(Arc::new(files.with_fsync(true))));
+            let root = folder.canonicalize().map_err(absent)?;
+            let folder = Folder { root, required };
+            return Ok(Handles {
+                folder: Some(folder.clone()),
+                ..Handles::local(Arc::new(folder))
+            });
         }
         Location::S3 {
             bucket,
@@ -792,6 +834,7 @@ fn connect(location: &Location, credentials: &str) -> Result<Handles, Error> {
     let versions = Versions::new(builder, keys.clone(), prefix.clone()).map_err(invalid)?;
     Ok(Handles {
         versions: Some(Arc::new(versions)),
+        folder: None,
         bucket: Some(Arc::new(PrefixStore::new(bucket.clone(), prefix.clone()))),
         objects: Arc::new(PrefixStore::new(bucket, prefix.clone())),
         sent_once: Arc::new(PrefixStore::new(sent_once, prefix)),

@@ -86,6 +86,13 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         store.delete(&path)?;
         return Err(Error::Invalid(format!("the store garbled {path}")));
     }
+    // Requests may have reached another store meanwhile. One listing of both proves that this is where the last one is.
+    let there = backups::ranks(store, group, shard)?;
+    if !(earlier.last().into_iter().chain([&rank])).all(|it| there.contains(it)) {
+        return Err(Error::Unavailable(format!(
+            "it does not list {path} beside the last backup"
+        )));
+    }
     // A log that has been taken back is in a new series, and may lack a revocation that the last one's backup has.
     // Only a lost history's last says how far its erasures go in the other copies that were taken of it.
     let last_before = |series| earlier.iter().rfind(|it| it.series < series);

@@ -216,6 +216,7 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
         return Ok(connection.clone());
     }
     let store = shared.archive.open(url)?;
+    store.require_mark(directory.group);
     Ok(connection
         .insert(Arc::new(Connection {
             url: url.clone(),
@@ -231,7 +232,8 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
 }
 
 impl Connection {
-    /// The mark is checked afterwards, so that whatever was found, or not found, was in the real store.
+    /// The mark is checked afterwards, since the wrong bucket lacks every object. A folder [checks it](Store::require_mark)
+    /// within each request.
     fn call<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
         self.store.block_on(self.check_is_back())?;
         let outcome = match call(&self.store) {

@@ -278,7 +278,7 @@ impl Stray {
             let names_it =
                 |it: Backup| (it.manifest()).is_some_and(|it| it.checksum_of(object).is_some());
             Ok(self.shard == sweep.shard
-                && backups::read(store, *group, self.shard)?.is_some_and(names_it)
+                && backups::read(store, *group, self.shard)?.is_none_or(names_it)
                 || backups::held(store, *group, self.shard)?.contains(&object))
         };
         let delete = |object: Object| {

@@ -4,13 +4,13 @@ mod disks;
 pub mod note;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
 use archive::{Error, Store};
-use directory::{LogId, Object, PieceId, Pieces};
+use directory::{LogId, Object, PieceId, Pieces, Segment};
 use segments::{create_folder, sync_folder};
 use server::{
     Backup, Checkpoint,
@@ -85,23 +85,46 @@ fn is_sound(store: &Store, path: &str, checksum: Option<u64>) -> Result<bool, Er
     }
 }
 
-/// Reads every object that has been copied or written for the group `to`, and returns those that differ from their
-/// checksums, as their originals did. One that has gone since is an error.
-pub fn read_back(store: &Store, to: u64, salvage: &Salvage) -> Result<Vec<Object>, Error> {
+/// Every object that has been copied or written for the new group, with the checksum that it should have.
+fn new_objects(salvage: &Salvage) -> Vec<(Object, Option<u64>)> {
     let manifest = salvage.backup.manifest().expect("it was read");
     let copied = (salvage.copies.iter())
         .filter_map(|it| Some((*it, manifest.segment_of(it.id.segment.last)?)));
     let written = salvage.refilled.iter().flat_map(|segment| {
         (Pieces::PARTS.iter()).filter_map(move |part| Some((segment.object(part)?.0, segment)))
     });
+    let with_checksum = |(object, segment): (Object, &Segment)| {
+        (
+            object,
+            segment.archived.map(|it| it[object.id.piece.index()]),
+        )
+    };
+    copied.chain(written).map(with_checksum).collect()
+}
+
+/// Reads every object of the group `to`, and returns those that differ from their checksums, as their originals did. One
+/// that has gone since is an error.
+pub fn read_back(store: &Store, to: u64, salvage: &Salvage) -> Result<Vec<Object>, Error> {
     let mut damaged = Vec::new();
-    for (object, segment) in copied.chain(written) {
-        let found = store.checksum(&object.path(to, salvage.backup.shard), drop)?;
-        if Some(found) != segment.archived.map(|it| it[object.id.piece.index()]) {
+    for (object, checksum) in new_objects(salvage) {
+        if Some(store.checksum(&object.path(to, salvage.backup.shard), drop)?) != checksum {
             damaged.push(object);
         }
     }
     Ok(damaged)
+}
+
+/// Checks that they are all in the store that has been marked for that group. Any may have been written to a bare mount
+/// point, and read back from there.
+pub fn check_is_whole(store: &Store, to: u64, salvage: &Salvage) -> Result<(), Error> {
+    let shard = salvage.backup.shard;
+    store.require_mark(to);
+    let there = BTreeSet::from_iter(store.names(&Object::folder(to, shard))?);
+    let mut objects = new_objects(salvage).into_iter().map(|it| it.0);
+    match objects.find(|it| !there.contains(&it.to_string())) {
+        Some(object) => Err(Error::Missing(object.path(to, shard))),
+        None => Ok(()),
+    }
 }
 
 /// Copies the objects that `backup` names to the group `to`, unless they are there, and reads every copy back.

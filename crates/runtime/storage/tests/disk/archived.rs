@@ -354,6 +354,7 @@ fn a_server_that_has_not_heard_of_a_purge_sends_nothing_once_that_has_swept_the_
     });
     manifest.begin_purge();
     manifest.expire(1);
+    leader.back_up(&manifest);
     eventually(|| {
         leader.storage().submit(Job::Sweep(Sweep {
             shard: SHARD,
@@ -423,6 +424,7 @@ fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans()
     let mut archived = Archived::new(1);
     archived.disk.tuning.orphan_grace = Duration::ZERO;
     archived.restart();
+    archived.disk.back_up(&archived.manifest);
     let sweep = |generation| {
         let manifest = Arc::new(archived.manifest.clone());
         let order = || Sweep {
@@ -460,6 +462,7 @@ fn an_upload_that_may_be_about_to_mend_an_object_is_no_orphan() {
     let mut archived = Archived::new(1);
     archived.disk.tuning.orphan_grace = Duration::ZERO;
     archived.restart();
+    archived.disk.back_up(&archived.manifest);
     let (mut mended, _) = archived.manifest.objects().next().unwrap();
     mended.upload += 1;
     let mended = archived.lake.path().join(mended.path(1, SHARD));

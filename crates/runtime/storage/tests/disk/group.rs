@@ -336,6 +336,25 @@ impl Disk {
             .submit(Job::UseStoreKey(series.store_key().into()));
     }
 
+    /// A sweep deletes no object until the store has a backup.
+    pub fn back_up(&self, manifest: &Manifest) {
+        let checkpoint = server::checkpoint_with(ShardId(0), manifest.clone());
+        let backup = Box::new(server::Backup {
+            shard: ShardId(0),
+            rank: Default::default(),
+            date: Default::default(),
+            group: server::GroupRecord::of(&directory(0)),
+            checkpoint: server::Flush::new(Vec::new(), checkpoint),
+            tag: None,
+        });
+        self.storage().submit(Job::BackUp { epoch: 0, backup });
+        let outcome = eventually(|| match self.done_soon()? {
+            Done::BackedUp { outcome, .. } => Some(outcome),
+            _ => None,
+        });
+        outcome.unwrap();
+    }
+
     pub fn has(&self, piece: PieceId) -> bool {
         self.description(piece).is_some()
     }

@@ -385,6 +385,20 @@ pub fn manifest_at(checkpoint: &Checkpoint) -> Option<Arc<Manifest>> {
     Some(State::decode(checkpoint.state.clone())?.manifest)
 }
 
+/// A shard's checkpoint that has only `manifest`, for tests of what reads it.
+pub fn checkpoint_with(shard: ShardId, manifest: Manifest) -> Checkpoint {
+    let manifest = Arc::new(manifest);
+    Checkpoint {
+        flushes: manifest.flushes(),
+        state: State {
+            manifest,
+            ..State::new(shard)
+        }
+        .encode(),
+        ..Checkpoint::default()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

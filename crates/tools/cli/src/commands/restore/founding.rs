@@ -128,6 +128,14 @@ pub(super) fn run(
     for source in stores.values() {
         source.store.mark(new_id)?;
     }
+    for_each(
+        salvage.iter().map(|(id, it)| (*id, it)).collect(),
+        |id, it| {
+            let store = &survey.shards[&id].store.store;
+            Ok(storage::restore::check_is_whole(store, new_id, it)?)
+        },
+    )
+    .context("the store lacks what was just written to it; keep it mounted, and run this again")?;
     // These go first, since a folder that has either is taken to be whole.
     for file in [paths.founding_file(), paths.founding_copy()] {
         if file.exists() {

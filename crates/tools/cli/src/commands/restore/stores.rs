@@ -108,6 +108,7 @@ pub(super) fn read_backups<'a>(
     for source in sources.iter().chain(sources) {
         let latest = backups::latest(&source.store, group).with_context(|| source.url.clone())?;
         source.check_is_there(group)?;
+        source.store.require_mark(group);
         listed.extend(
             latest
                 .into_iter()
