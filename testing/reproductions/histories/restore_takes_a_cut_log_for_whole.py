@@ -24,12 +24,12 @@ def cut(log):
 
 
 unnoticed = []
-for spoil in cut, shutil.rmtree:
+for spoil, refusal in (cut, "--yes"), (shutil.rmtree, "neither the disks nor the stores have any shard"):
     for copy in copies:
         spoil(f"{copy}/log")
     options = "--old-dir", group.dir, "--to", lake, "--revoked", "/dev/null", "--disk", *copies
     done = group.run_from(f"{group.root}/new", "restore", *options, input="")
-    if f"damaged or missing: {copies[0]}/log" not in done.stderr or not is_refused(done, "--yes"):
+    if f"damaged or missing: {copies[0]}/log" not in done.stderr or not is_refused(done, refusal):
         unnoticed.append(spoil.__name__)
 assert "damaged" not in group.must_restore("--revoked", "/dev/null").stderr
 assert query(group, "van") == sent

@@ -16,6 +16,11 @@ pub struct Consent {
 }
 
 impl Consent {
+    /// Whether the next question ends the command. It is then repeated with --yes, so that question must show every harm.
+    pub fn asks_only_once(&self) -> bool {
+        !self.yes && !has_a_terminal()
+    }
+
     /// Says what is about to happen, and fails unless the operator agrees. Call it before changing anything.
     pub fn ask(&self, harm: &str) -> anyhow::Result<()> {
         eprintln!("{harm}");
@@ -24,7 +29,7 @@ impl Consent {
         }
         // What comes down a pipe was written before the question, so it is no answer to it.
         ensure!(
-            io::stdin().is_terminal() && io::stderr().is_terminal(),
+            has_a_terminal(),
             "nothing was changed, since there is no terminal to ask at; to agree, repeat this with --yes"
         );
         eprint!("Type yes to go on: ");
@@ -36,4 +41,8 @@ impl Consent {
         );
         Ok(())
     }
+}
+
+fn has_a_terminal() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
 }

@@ -4,7 +4,7 @@
 //! last backup grows older.
 //!
 //! While the archive is paused, somebody may be copying the store. So a leader makes only its first backup, and one
-//! after each change that a restore must not lose, such as a revocation.
+//! after each change that a restore must not lose, such as a revocation, or an upload that ended just before the pause.
 
 use std::{sync::Arc, time::Duration};
 
@@ -148,6 +148,8 @@ impl Backups {
             true => self.last.as_ref().is_some_and(|it| {
                 (it.requests, it.manifest.erasures.count())
                     == (self.requests, state.manifest.erasures.count())
+                    && it.manifest.first_local() == state.manifest.first_local()
+                    && it.manifest.archived_bytes() >= state.manifest.archived_bytes()
                     && it.directory.blocked_names == directory.blocked_names
                     && self.requests_stored(state.stage, cx).is_some()
             }),

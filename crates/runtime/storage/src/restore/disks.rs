@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use archive::{Error, Store};
+use archive::Error;
 use bytes::Bytes;
 use directory::{
     Description, Durable, Holders, LogId, PARTS, Piece, PieceId, Pieces, Segment, ServerId,
@@ -24,6 +24,7 @@ use server::{
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Stores;
 use crate::{
     Failure, OpenError,
     disk::{
@@ -155,10 +156,10 @@ impl StoppedDisk {
     }
 }
 
-/// Writes the segments that `refill` wants as objects of the group `to`, and reads each back. Returns them as they are
-/// to be listed. A part that the disks do not have is listed as lost. `progress` is told of each object's length.
+/// Writes the segments that `refill` wants as objects of the group `to`, if one is given, and reads each back. Returns them
+/// as they are to be listed. A part that no source has is listed as lost. `progress` is told of each object's length.
 pub fn refill(
-    (store, to): (&Store, u64),
+    (stores, to): (&Stores, Option<u64>),
     base: &Backup,
     refill: &Refill,
     disks: &[StoppedDisk],
@@ -168,7 +169,7 @@ pub fn refill(
     let reader = Reader {
         shard,
         disks,
-        store,
+        stores,
         group: base.group.id,
         kept: numbers_kept(base),
     };
@@ -204,7 +205,9 @@ pub fn refill(
             (parts[piece.index()], checksums[piece.index()]) = (description, checksum);
             segment.durable = Some(Durable { parts, holders });
             let (object, length) = segment.object(piece).expect("it is not lost");
-            upload(store, &object.path(to, shard), &bytes)?;
+            if let Some(to) = to {
+                stores.upload(&object.path(to, shard), &bytes)?;
+            }
             progress(length);
         }
         segment.archived = Some(checksums);
@@ -213,21 +216,10 @@ pub fn refill(
     refill.wanted.iter().map(write).collect()
 }
 
-fn upload(store: &Store, path: &str, bytes: &[u8]) -> Result<(), Error> {
-    let mut upload = store.upload(path);
-    upload.write(bytes)?;
-    upload.finish()?;
-    if store.checksum(path, drop)? != xxh3_64(bytes) {
-        store.delete(path)?;
-        return Err(Error::Unavailable(format!("it garbled {path}")));
-    }
-    Ok(())
-}
-
 struct Reader<'a> {
     shard: ShardId,
     disks: &'a [StoppedDisk],
-    store: &'a Store,
+    stores: &'a Stores<'a>,
     /// The old one.
     group: u64,
     kept: BTreeMap<SessionId, Range<u64>>,
@@ -266,18 +258,9 @@ impl Reader<'_> {
         let Some(((object, _), checksums)) = segment.object(part).zip(segment.archived) else {
             return Ok(None);
         };
-        for pause_ms in super::COPY_PAUSES_MS {
-            host::thread::sleep(std::time::Duration::from_millis(pause_ms));
-            match self.store.read_whole(&object.path(self.group, self.shard)) {
-                Ok(bytes) if xxh3_64(&bytes) == checksums[part.index()] => {
-                    return Ok(Some(Box::new(Bytes::from(bytes))));
-                }
-                Ok(_) => {}
-                Err(Error::Missing(_)) => break,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(None)
+        let path = object.path(self.group, self.shard);
+        let found = self.stores.read_sound(&path, checksums[part.index()])?;
+        Ok(found.map(|it| Box::new(Bytes::from(it)) as _))
     }
 
     /// The old group's object for just that part, with the checksum and description that it should have. One that is damaged
@@ -293,7 +276,11 @@ impl Reader<'_> {
         let Some(((object, length), checksums, parts)) = listed else {
             return Ok(None);
         };
-        let bytes = match self.store.read_whole(&object.path(self.group, self.shard)) {
+        let bytes = match self
+            .stores
+            .own
+            .read_whole(&object.path(self.group, self.shard))
+        {
             Err(Error::Missing(_)) => return Ok(None),
             found => found?,
         };

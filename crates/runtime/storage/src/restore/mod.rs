@@ -2,6 +2,7 @@
 
 mod disks;
 pub mod note;
+mod stores;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +20,10 @@ use server::{
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::disks::{Contents, StoppedDisk, refill};
+pub use self::{
+    disks::{Contents, StoppedDisk, refill},
+    stores::Stores,
+};
 use crate::{
     DataDir, Failure,
     archive::{copies, vouchers},

@@ -9,18 +9,19 @@ use std::{
 use anyhow::{Context, ensure};
 use api::WallTime;
 use authority::{Authority, Bootstrap, Draft, OldAuthority, Paths, Plan};
-use directory::{Archive, Directory, Layout, Region, Segment, ServerId};
-use indicatif::{ProgressBar, ProgressStyle};
+use directory::{Archive, Directory, Layout, Region, ServerId, Site};
 use server::{
     GroupRecord,
-    restore::{self, RestoreError, RestoredShard, Salvage},
+    restore::{self, RestoreError, RestoredShard},
 };
 use wire::ShardId;
 
 use super::{
-    DISK_TASKS_AT_ONCE, Restore, Source, date, for_each, in_parallel, misfit, now,
+    Restore, Source, date, for_each,
+    history::{self, foresee, what_is_lacking},
+    misfit, now,
     running::check_has_stopped,
-    survey::{Base, Survey, old_group},
+    survey::{Survey, describe_damage, old_group},
 };
 use crate::text;
 
@@ -55,10 +56,14 @@ pub(super) fn run(
         check_plan_is_current(&Paths::new(old_dir), &record.layout)?;
     }
     let mut plan = old.plan_after(last_server.max().copied().unwrap_or(ServerId(0)), plan)?;
-    if args.plan.is_none() {
-        plan.place_like(&record.layout);
-    }
     let old_plan = Paths::new(old_dir).read_plan()?;
+    if args.plan.is_none() || keeps_the_placement(&plan, &old_plan, &record.layout) {
+        plan.place_like(&record.layout);
+    } else if record.layout.sites.values().any(|it| it.zone.is_some()) {
+        eprintln!(
+            "note: that plan has sites or zones of its own, so the old group's zones are not kept; see `wrenfield placement`"
+        );
+    }
     for source in stores.values() {
         let planned =
             (plan.servers.iter().chain(&old_plan.servers)).filter_map(|it| it.data_dir.as_ref());
@@ -98,8 +103,14 @@ pub(super) fn run(
         let groups = from.iter().map(|it| (old_id, it));
         check_has_stopped(old_dir, groups.chain(survey.later.iter().copied()))?;
     }
-    args.consent
-        .ask(&describe_loss(&foreseen, &unknown, &survey))?;
+    let mut loss = vec![describe_loss(&foreseen, &unknown, &survey)];
+    if args.consent.asks_only_once() {
+        loss.extend(what_is_lacking(
+            &survey,
+            &history::gather(&survey, from, None)?,
+        ));
+    }
+    args.consent.ask(&loss.join("\n"))?;
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let new_id = draft.founding.group;
@@ -107,7 +118,7 @@ pub(super) fn run(
     let agreed_date =
         || super::clock::agreed_date(args, stores.values().copied(), new_id, last_backup);
     agreed_date()?;
-    let salvage = copy_history(&survey, to, new_id)?;
+    let salvage = history::gather(&survey, from, Some(new_id))?;
     // A backup may have been replaced meanwhile.
     let salvaged = || {
         salvage
@@ -117,7 +128,10 @@ pub(super) fn run(
     };
     survey.tags.check(salvaged())?;
     survey.tags.check_none_has_ended(salvaged())?;
-    let is_lacking = ask_about_what_is_lacking(args, &survey, &salvage)?;
+    let lacking = what_is_lacking(&survey, &salvage);
+    if !lacking.is_empty() {
+        args.consent.ask(&lacking.join("\n"))?;
+    }
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
     let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
@@ -162,7 +176,9 @@ pub(super) fn run(
     let dir = if args.in_place { old_dir } else { paths.dir() }.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
-    let is_lacking = is_lacking || shards.values().any(|it| !it.has_backup);
+    let is_lacking = !lacking.is_empty()
+        || !survey.damaged_files.is_empty()
+        || shards.values().any(|it| !it.has_backup);
     super::next_steps::print(
         args,
         (&dir, new_id),
@@ -172,58 +188,6 @@ pub(super) fn run(
         is_lacking,
     );
     Ok(())
-}
-
-/// As it will be if the store has every object, and the disks every piece.
-fn foresee(base: &Base) -> Salvage {
-    let wanted = base.refill.iter().flat_map(|it| &it.wanted);
-    let archived = Some(Default::default());
-    Salvage {
-        backup: base.backup.clone(),
-        copies: Vec::new(),
-        missing: Vec::new(),
-        damaged: Vec::new(),
-        refilled: wanted.map(|(it, _)| Segment { archived, ..*it }).collect(),
-    }
-}
-
-/// Returns whether there was anything to ask about.
-fn ask_about_what_is_lacking(
-    args: &Restore,
-    survey: &Survey,
-    salvage: &BTreeMap<ShardId, Salvage>,
-) -> anyhow::Result<bool> {
-    let damaged = Vec::from_iter(salvage.iter().flat_map(|(shard, it)| {
-        (it.damaged.iter()).map(move |object| format!("shard-{shard}/{object}"))
-    }));
-    if !damaged.is_empty() {
-        args.consent.ask(&format!(
-            "These objects are garbled in the store, and no disk that was given can mend them: {}. They would be kept as \
-             they are, and a query that needs a damaged page would fail. Put sound ones back, or give more disks, if you can.",
-            text::list(&damaged)
-        ))?;
-    }
-    let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
-    if missing > 0 {
-        args.consent.ask(&format!(
-            "The store lacks {} that the backups name, or has them cut short. Their reports would be lost too.",
-            text::count(missing, "object")
-        ))?;
-    }
-    let lacks_some = |(id, base): &(&ShardId, &Base)| {
-        let wanted = base.refill.iter().flat_map(|it| &it.wanted);
-        (wanted.zip(&salvage[id].refilled))
-            .any(|((listed, _), made)| !listed.lost.contains(made.lost))
-    };
-    let lacking = Vec::from_iter(survey.shards.iter().filter(lacks_some).map(|it| it.0));
-    if !lacking.is_empty() {
-        args.consent.ask(&format!(
-            "The disks lack some of the earlier reports of shards {}, which would be lost too. Any three disks of a shard's \
-             five have all that it had not archived, so give more if you can, and put back any objects that the store has lost.",
-            text::list(&lacking)
-        ))?;
-    }
-    Ok(missing > 0 || !damaged.is_empty() || !lacking.is_empty())
 }
 
 /// Servers are added and removed away from the root key. A backup's word for them may be a thief's, and lacks their
@@ -251,6 +215,15 @@ fn check_plan_is_current(old: &Paths, layout: &Layout) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// `wrenfield placement` changes no folder. So a plan that has all the group's sites, and places them just as the
+/// `folders` plan does, asks for no change.
+fn keeps_the_placement(given: &Plan, folders: &Plan, layout: &Layout) -> bool {
+    let find = |site: &Site| given.sites.iter().find(|it| it.is_same_place(site));
+    given.spread == folders.spread
+        && (folders.sites.iter()).all(|old| find(old).is_none_or(|it| it.zone == old.zone))
+        && (layout.servers()).all(|(_, it)| layout.sites.get(&it.site).and_then(find).is_some())
+}
+
 fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Region, &Source>) {
     // It can never be changed, and a stolen server may have written it.
     new.flush_bytes = old.flush_bytes.clamp(1 << 10, Directory::USUAL_FLUSH_BYTES);
@@ -275,6 +248,7 @@ fn describe_loss(
     Survey {
         record,
         lost_stores,
+        damaged_files,
         ..
     }: &Survey,
 ) -> String {
@@ -283,6 +257,7 @@ fn describe_loss(
          the date of its vehicles.",
         table(shards)
     );
+    loss += &describe_damage(damaged_files);
     if !lost_stores.is_empty() {
         loss += &format!(
             "\nIt would also lack the OLDER reports that only {} had.",
@@ -353,62 +328,6 @@ fn new_group_id(paths: &Paths, fresh: u64) -> anyhow::Result<u64> {
         .and_then(|()| fs::write(&file, fresh.to_string()))
         .with_context(|| format!("cannot write {}", file.display()))?;
     Ok(fresh)
-}
-
-/// `new_stores` have none of the old group's objects.
-fn copy_history(
-    survey: &Survey,
-    new_stores: &[(Region, Source)],
-    to: u64,
-) -> anyhow::Result<BTreeMap<ShardId, Salvage>> {
-    let manifests = survey.backups().filter_map(server::Backup::manifest);
-    let style = ProgressStyle::with_template("copying {bytes} of {total_bytes}, {eta} to go")?;
-    let bar = ProgressBar::new(manifests.map(|it| it.archived_bytes()).sum()).with_style(style);
-    let shards = || {
-        survey
-            .shards
-            .iter()
-            .map(|(&shard, it)| (shard, it))
-            .collect()
-    };
-    let copy = |_, base: &Base| match new_stores.iter().any(|it| it.1.url == base.store.url) {
-        true => Ok(Salvage {
-            missing: (base.backup.manifest().iter())
-                .flat_map(|it| it.objects())
-                .map(|it| it.0)
-                .collect(),
-            ..foresee(base)
-        }),
-        false => Ok(storage::restore::salvage(
-            &base.store.store,
-            base.backup.clone(),
-            to,
-            |it| bar.inc(it),
-        )?),
-    };
-    let refill = |shard, mut salvage: Salvage| {
-        let Base {
-            backup,
-            refill,
-            store,
-        } = &survey.shards[&shard];
-        if let Some(refill) = refill {
-            let progress = |bytes| (bar.inc_length(bytes), bar.inc(bytes)).0;
-            salvage.refilled = storage::restore::refill(
-                (&store.store, to),
-                backup,
-                refill,
-                &survey.disks,
-                progress,
-            )?;
-        }
-        salvage.damaged = storage::restore::read_back(&store.store, to, &salvage)?;
-        Ok(salvage)
-    };
-    let salvage =
-        for_each(shards(), copy).and_then(|it| in_parallel(DISK_TASKS_AT_ONCE, it, refill));
-    bar.finish_and_clear();
-    salvage.context("cannot copy the history; run this again to go on from there")
 }
 
 fn write_servers(

@@ -4,6 +4,7 @@
 
 mod clock;
 mod founding;
+mod history;
 mod in_place;
 mod later;
 mod next_steps;

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -38,6 +38,8 @@ pub(super) struct Survey<'a> {
     pub later: Vec<(u64, &'a Source)>,
     /// The group's stores that it goes on without.
     pub lost_stores: Vec<String>,
+    /// Those without which a disk has less than its server had.
+    pub damaged_files: Vec<PathBuf>,
 }
 
 /// What one shard goes on from.
@@ -114,7 +116,7 @@ impl<'a> Survey<'a> {
              and for the others give --trust-removed-disks",
             text::servers(&Vec::from_iter(suspect))
         );
-        let mut replicas = replay(args, &disks, &record)?;
+        let (mut replicas, damaged_files) = replay(&disks, &record)?;
         let shards = BTreeSet::from_iter(found.keys().chain(replicas.keys()).copied());
         let inputs = shards.into_iter().map(|id| {
             let backup = found.get(&id).map(|it| it.0.clone());
@@ -131,7 +133,8 @@ impl<'a> Survey<'a> {
         })?;
         ensure!(
             !bases.is_empty(),
-            "neither the disks nor the stores have any shard of group {group:016x}"
+            "neither the disks nor the stores have any shard of group {group:016x}{}",
+            describe_damage(&damaged_files)
         );
         server::pedigree::retain_present(&mut bases, |(backup, _)| backup);
         found.retain(|id, _| bases.contains_key(id));
@@ -152,6 +155,13 @@ impl<'a> Survey<'a> {
             text::list(&forgotten)
         );
         for (region, store) in new_stores {
+            let mut others = stores.iter().filter(|it| it.0 != region);
+            if let Some((other, _)) = others.find(|it| it.1.url == store.url) {
+                bail!(
+                    "{} is the store of {other}; give {region} one inside its own borders",
+                    store.url
+                );
+            }
             ensure!(
                 stores.insert(region.clone(), store).is_none(),
                 "{region} goes on with the store that it has, so give it no --to"
@@ -191,12 +201,26 @@ impl<'a> Survey<'a> {
             tags,
             later,
             lost_stores: forgotten,
+            damaged_files,
         })
     }
 
     pub fn backups(&self) -> impl Iterator<Item = &Backup> + Clone {
         self.shards.values().map(|it| &it.backup)
     }
+}
+
+/// A further paragraph, unless there are none.
+pub(super) fn describe_damage(files: &[PathBuf]) -> String {
+    if files.is_empty() {
+        return String::new();
+    }
+    format!(
+        "\nThese files are damaged or missing: {}. A checkpoint also counts if it was copied before a flush, and its log \
+         after. Any reports, revocations or erasures that only their disks have would be lost, so give sound copies or \
+         more disks if you can.",
+        text::list(files.iter().map(|it| it.display()))
+    )
 }
 
 pub(super) fn old_group(record: &GroupRecord) -> OldGroup<'_> {
@@ -208,7 +232,7 @@ pub(super) fn old_group(record: &GroupRecord) -> OldGroup<'_> {
 }
 
 fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
-    let open = |path: &std::path::PathBuf| {
+    let open = |path: &PathBuf| {
         let disk = StoppedDisk::open(path).map_err(|error| match error {
             OpenError::InUse(_) => anyhow::anyhow!(
                 "a server is running on {}; stop it, or give a copy",
@@ -226,11 +250,10 @@ fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
     args.disk.iter().map(open).collect()
 }
 
-fn replay(
-    args: &Restore,
-    disks: &[StoppedDisk],
-    record: &GroupRecord,
-) -> anyhow::Result<BTreeMap<ShardId, Vec<restore::Replayed>>> {
+type Replicas = BTreeMap<ShardId, Vec<restore::Replayed>>;
+
+/// Also returns the files that are damaged or missing.
+fn replay(disks: &[StoppedDisk], record: &GroupRecord) -> anyhow::Result<(Replicas, Vec<PathBuf>)> {
     let (record, mut replicas) = (Arc::new(record.clone()), BTreeMap::<_, Vec<_>>::new());
     let replayed = super::in_parallel(
         super::DISK_TASKS_AT_ONCE,
@@ -243,24 +266,14 @@ fn replay(
             read().with_context(|| format!("cannot read {path}; mend it, or leave it out"))
         },
     )?;
-    let damaged = Vec::from_iter(
-        replayed
-            .values()
-            .flat_map(|it| &it.damaged)
-            .map(|it| it.display()),
-    );
-    if !damaged.is_empty() {
-        args.consent.ask(&format!(
-            "These files are damaged or missing: {}. A checkpoint also counts if it was copied before a flush, and its log \
-             after. Any reports, revocations or erasures that only their disks have would \
-             be lost, so give sound copies or more disks if you can.",
-            text::list(damaged)
-        ))?;
-    }
+    let damaged = replayed
+        .values()
+        .flat_map(|it| it.damaged.clone())
+        .collect();
     for (shard, replica) in replayed.into_values().flat_map(|it| it.replicas) {
         replicas.entry(shard).or_default().push(replica);
     }
-    Ok(replicas)
+    Ok((replicas, damaged))
 }
 
 /// So that a disk may be mounted read-only, and no report is copied.

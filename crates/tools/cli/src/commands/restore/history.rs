@@ -1,0 +1,124 @@
+//! Gives the new group its own copy of each part of the history, and says which parts no source has.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use directory::Segment;
+use indicatif::{ProgressBar, ProgressStyle};
+use server::restore::Salvage;
+use storage::restore::Stores;
+use wire::ShardId;
+
+use super::{
+    DISK_TASKS_AT_ONCE, Source, for_each, in_parallel,
+    survey::{Base, Survey},
+};
+use crate::text;
+
+/// Writes the objects of the group `to`. With none, it reads as much, and only finds out what would be lacking.
+pub(super) fn gather(
+    survey: &Survey,
+    from: &[Source],
+    to: Option<u64>,
+) -> anyhow::Result<BTreeMap<ShardId, Salvage>> {
+    let manifests = survey.backups().filter_map(server::Backup::manifest);
+    let style = ProgressStyle::with_template("{msg} {bytes} of {total_bytes}, {eta} to go")?;
+    let bar = ProgressBar::new(manifests.map(|it| it.archived_bytes()).sum()).with_style(style);
+    bar.set_message(to.map_or("reading", |_| "copying"));
+    let stores_of = |shard: ShardId| {
+        let own = survey.shards[&shard].store;
+        let others = from.iter().filter(|it| it.url != own.url);
+        Stores {
+            own: &own.store,
+            others: others.map(|it| &it.store).collect(),
+        }
+    };
+    let copy = |shard, base: &Base| {
+        let (stores, progress) = (stores_of(shard), |bytes| bar.inc(bytes));
+        // A store that was given as --to has nothing of the old group's to copy.
+        if let Some(to) = to.filter(|_| from.iter().any(|it| it.url == base.store.url)) {
+            return Ok(storage::restore::salvage(
+                stores.own,
+                base.backup.clone(),
+                to,
+                progress,
+            )?);
+        }
+        let mut salvage = foresee(base);
+        stores.assess(&mut salvage, progress)?;
+        Ok(salvage)
+    };
+    let refill = |shard, mut salvage: Salvage| {
+        let (Base { backup, refill, .. }, stores) = (&survey.shards[&shard], stores_of(shard));
+        if let Some(refill) = refill {
+            let progress = |bytes| (bar.inc_length(bytes), bar.inc(bytes)).0;
+            salvage.refilled =
+                storage::restore::refill((&stores, to), backup, refill, &survey.disks, progress)?;
+        }
+        if let Some(to) = to {
+            salvage.damaged = storage::restore::read_back(stores.own, to, &salvage)?;
+            stores.make_good(&mut salvage, to)?;
+        }
+        Ok(salvage)
+    };
+    let shards = survey.shards.iter().map(|(&shard, it)| (shard, it));
+    let salvage =
+        for_each(shards.collect(), copy).and_then(|it| in_parallel(DISK_TASKS_AT_ONCE, it, refill));
+    bar.finish_and_clear();
+    salvage.context(match to {
+        Some(_) => "cannot copy the history; run this again to go on from there",
+        None => "cannot read the history",
+    })
+}
+
+/// As it will be if the store has every object, and the disks every piece.
+pub(super) fn foresee(base: &Base) -> Salvage {
+    let wanted = base.refill.iter().flat_map(|it| &it.wanted);
+    let archived = Some(Default::default());
+    Salvage {
+        backup: base.backup.clone(),
+        copies: Vec::new(),
+        missing: Vec::new(),
+        damaged: Vec::new(),
+        refilled: wanted.map(|(it, _)| Segment { archived, ..*it }).collect(),
+    }
+}
+
+/// One paragraph for each kind of loss.
+pub(super) fn what_is_lacking(
+    survey: &Survey,
+    salvage: &BTreeMap<ShardId, Salvage>,
+) -> Vec<String> {
+    let mut losses = Vec::new();
+    let damaged = Vec::from_iter(salvage.iter().flat_map(|(shard, it)| {
+        (it.damaged.iter()).map(move |object| format!("shard-{shard}/{object}"))
+    }));
+    if !damaged.is_empty() {
+        losses.push(format!(
+            "These objects are garbled in the store, and no disk that was given can mend them: {}. They would be kept as \
+             they are, and a query that needs a damaged page would fail. Put sound ones back, or give more disks, if you can.",
+            text::list(&damaged)
+        ));
+    }
+    let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
+    if missing > 0 {
+        losses.push(format!(
+            "The store lacks {} that the backups name, or has them cut short. Their reports would be lost too.",
+            text::count(missing, "object")
+        ));
+    }
+    let lacks_some = |(id, base): &(&ShardId, &Base)| {
+        let wanted = base.refill.iter().flat_map(|it| &it.wanted);
+        (wanted.zip(&salvage[id].refilled))
+            .any(|((listed, _), made)| !listed.lost.contains(made.lost))
+    };
+    let lacking = Vec::from_iter(survey.shards.iter().filter(lacks_some).map(|it| it.0));
+    if !lacking.is_empty() {
+        losses.push(format!(
+            "The disks lack some of the earlier reports of shards {}, which would be lost too. Any three disks of a shard's \
+             five have all that it had not archived, so give more if you can, and put back any objects that the store has lost.",
+            text::list(&lacking)
+        ));
+    }
+    losses
+}
