@@ -33,6 +33,7 @@ mod readers;
 mod recoveries;
 mod releases;
 mod restores;
+mod rollovers;
 mod splits;
 mod stacks;
 mod stores;

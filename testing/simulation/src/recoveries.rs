@@ -23,9 +23,9 @@ use crate::{
 };
 
 /// The root key that is in force, beside a plan of any age.
-struct FolderCopy<'a>(&'a World, &'a Roster);
+pub(crate) struct FolderCopy<'a>(pub &'a World, pub &'a Roster);
 
-struct Calls<'a> {
+pub(crate) struct Calls<'a> {
     world: &'a World,
     /// Those whose certificates the operator refuses.
     ended: BTreeSet<ServerId>,
@@ -148,7 +148,15 @@ impl Folder for FolderCopy<'_> {
     }
 }
 
-impl Calls<'_> {
+impl<'a> Calls<'a> {
+    pub(crate) fn but_for(world: &'a World, ended: BTreeSet<ServerId>) -> Self {
+        Self {
+            world,
+            ended,
+            rounds: RefCell::default(),
+        }
+    }
+
     fn running(&self) -> impl Iterator<Item = (ServerId, &Server)> {
         let trusted = (self.world.machines.iter()).filter(|(id, _)| !self.ended.contains(id));
         trusted.filter_map(|(&id, it)| Some((id, &it.running()?.server)))
@@ -165,6 +173,14 @@ impl Servers for Calls<'_> {
     fn any_directory(&mut self) -> Result<PublicDirectory> {
         let (_, server) = self.running().next().context("none answers")?;
         Ok((&**server.directory()).into())
+    }
+
+    fn confirmed_directory(&mut self) -> Option<(ServerId, PublicDirectory)> {
+        self.running().find_map(|(_, server)| {
+            let mut logs = server.logs().into_iter();
+            let (_, control) = logs.find(|(id, _)| *id == directory::LogId::Control)?;
+            Some((control.settled_leader()?, (&**server.directory()).into()))
+        })
     }
 
     fn directories(&self, members: &Members) -> BTreeMap<ServerId, PublicDirectory> {

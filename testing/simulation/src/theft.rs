@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use directory::{Directory, ServerId, Signed, Statements};
-use server::Request;
+use directory::{Directory, ServerId, Signed};
 
-use crate::{World, world::root_key};
+use crate::World;
 
 impl World {
     /// Starts `stolen` on an empty disk, with the group's present directory as `lie` leaves it. The operator
@@ -16,30 +15,6 @@ impl World {
         self.disks_lost += usize::from(self.gone.insert(stolen));
         self.replace_disk(stolen, Default::default());
         self.start_from(stolen, directory);
-    }
-
-    /// Replaces the root with its successor, in a group that has only a mandate for the new one to sign again.
-    pub fn roll_root(&mut self) {
-        let mut signed = Statements {
-            rollovers: self.directory().signed.rollovers.clone(),
-            ..Statements::default()
-        };
-        let number = signed.root_number() + 1;
-        (self.root, self.series) = (root_key(number), u16::from(number) << 8);
-        let secret = self.curing_series();
-        if let Some((_, secrets)) = &mut self.network.withheld {
-            secrets.push(*secret.secret.0.expose());
-        }
-        signed.mandate = self
-            .directory()
-            .mandate()
-            .map(|it| Box::new(self.sign(it.clone())));
-        signed.rollovers.push(*secret.handshake_key());
-        self.command(Request::FreshRekey {
-            secret,
-            signed: Box::new(signed),
-            removed: Default::default(),
-        });
     }
 
     /// Loses every directory on its way to this server that tells of a later roll of the root.
@@ -62,6 +37,11 @@ impl World {
     /// With the root that is in force.
     pub fn sign<T: directory::Statement>(&self, statement: T) -> Signed<T> {
         Signed::new(statement, self.founding.group, &self.root)
+    }
+
+    /// For a test that is going to take its shard from under it. Call this before it has asked anything.
+    pub fn forget_last_reader(&mut self) {
+        self.readers.pop();
     }
 
     pub fn forget_commands(&mut self) {

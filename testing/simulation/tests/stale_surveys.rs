@@ -123,3 +123,48 @@ fn recover_does_not_ask_about_a_removed_server_that_only_an_empty_replica_names(
     assert_eq!(world.directory().layout.removed, [passing].into());
     world.audit();
 }
+
+#[test]
+fn a_new_root_signs_nothing_on_the_word_of_a_majority_that_is_stale_or_empty() {
+    let mut world = running(5);
+    let (stale, emptied, others) = ([1, 2].map(ServerId), ServerId(3), [4, 5].map(ServerId));
+    stale.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+    let revocation = directory::Credential {
+        holder: directory::Identity::Reader("leaked".into()),
+        serial: 0,
+        key: wire::RootKey::from_seed(&[1; 32]).public(),
+        root: 0,
+        revoked: true,
+        limits: None,
+    };
+    world.command(Request::Credentials(
+        vec![world.sign(revocation.clone())].into(),
+    ));
+    world.run_until(TIMEOUT, |it| {
+        (!it.has_done_all_commands()).then(|| "it is unconfirmed".into())
+    });
+    for id in [emptied, others[0], others[1]] {
+        world.inflict(Fault::Kill(id));
+    }
+    world.inflict(Fault::Restart(emptied, OnDisk::Empty));
+    stale
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_for(Duration::from_secs(20));
+
+    let refusal = world.plan_roll(&Default::default()).unwrap_err();
+    assert!(refusal.to_string().contains("--without 4,5"), "{refusal}");
+
+    others
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(TIMEOUT);
+    world.roll_root();
+    world.run_until_whole(TIMEOUT);
+    let signed = &world.directory().signed;
+    assert_eq!(signed.root_number(), 1);
+    assert_eq!(
+        signed.credentials.get(&revocation.holder),
+        Some(&revocation)
+    );
+}

@@ -356,6 +356,14 @@ impl std::fmt::Display for Gap {
 }
 
 impl LogStatus {
+    /// The server that this view is from, if it leads the log, can commit, and has applied all that is committed.
+    pub fn settled_leader(&self) -> Option<ServerId> {
+        let raft = &self.replica;
+        let is_settled =
+            raft.recovered && raft.waiting_for.is_empty() && raft.applied >= raft.commit;
+        raft.leader.filter(|&it| it == self.seen_by && is_settled)
+    }
+
     /// Whether it leads and is committing what it is given. Only the leader itself can vouch for that.
     pub fn is_leading(&self) -> bool {
         self.replica.leader == Some(self.seen_by)

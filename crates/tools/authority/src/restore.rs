@@ -18,7 +18,6 @@ use crate::{
     files,
     lineage::Lineage,
     prefixes, read_credential_list,
-    rollover::records_to_keep,
     root::Root,
 };
 
@@ -135,8 +134,12 @@ impl OldAuthority {
         founding.signed.series = Some(*series.handshake_key());
         let mut credentials =
             CredentialList::from(read_credential_list(&self.paths.credential_list())?);
-        let (kept, mut foreign) =
-            records_to_keep(&credentials, old.signed, self.root.number, is_stolen);
+        let (kept, mut foreign) = orders::rollover::records_to_keep(
+            &credentials,
+            old.signed,
+            self.root.number,
+            is_stolen,
+        );
         let key = self.root.for_handshakes();
         kept.into_iter()
             .for_each(|it| credentials.insert(Signed::new(it, old.id, &key)));

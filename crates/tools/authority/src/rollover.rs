@@ -9,16 +9,13 @@ use std::{
 };
 
 use api::{Credentials, Ended, Identity, credentials::ROOT_FILE};
-use directory::{Credential, CredentialList, Mandate, PrefixClaim, PrefixClaims, Statements};
-use orders::Folder;
+use directory::{Credential, CredentialList, Statements};
+use orders::{Current, Folder, rollover::Records};
 use wire::{KeyId, SignedHandshakeKey};
 
 use crate::{Authority, Error, Paths, files, read_credential_list, root::Root};
 
 const PEM_END: &str = "-----END CERTIFICATE-----\n";
-
-/// How far the group's count of a name's keys may be ahead of ours. A thief must not be able to use the count up.
-const MAX_SERIALS_AHEAD: u32 = 1 << 20;
 
 impl Authority {
     /// Makes the key in `key_file` the root of the files in `dir`. It names as its own successor the key in
@@ -93,6 +90,10 @@ impl Authority {
         }
     }
 
+    pub fn public_key_in(key_file: &Path) -> Result<wire::RootPublic, Error> {
+        Ok(Root::load(0, key_file)?.public())
+    }
+
     /// Whether `file` has the key that this root has named as its successor.
     pub fn is_the_successor(&self, file: &Path) -> bool {
         Root::load(0, file).is_ok_and(|it| it.public() == self.roots().successor())
@@ -157,58 +158,18 @@ impl Authority {
         }
     }
 
-    /// What this root says in the place of all that the group has been `seen` to hold, and the records of credentials
-    /// among those that were not made here. It writes nothing.
-    ///
-    /// This folder may be a backup, so those records are kept. That gives a thief nothing, since whatever the old root
-    /// has certified works until it is retired. With `is_stolen` they are left out, but for the revocation of a name
-    /// that is unknown here. Unsafe recoveries and claims to prefixes are kept, since none can be taken back.
+    /// See [`Records::sign_again`].
     pub fn sign_again(
         &self,
-        seen: &[Statements],
+        survey: &Current,
         is_stolen: bool,
     ) -> Result<(Statements, Vec<Credential>), Error> {
-        let mut theirs = Statements::default();
-        seen.iter()
-            .filter(|it| self.is_from_some_root(it))
-            .for_each(|it| theirs.merge(it));
-        // What this root has signed stands, whichever copy of the folder it was in.
-        let is_settled = theirs.root_number() == self.root.number;
-        let mut credentials = self.credentials()?;
-        let (kept, foreign) = records_to_keep(&credentials, &theirs, self.root.number, is_stolen);
-        kept.into_iter()
-            .for_each(|it| credentials.insert(self.sign(it)));
-        let statements = Statements {
-            prefixes: self.claims_again(&theirs.prefixes, is_stolen && !is_settled),
+        let records = Records {
             rollovers: self.rollovers.clone(),
-            series: None,
-            unsafe_recoveries: theirs.unsafe_recoveries.map(|it| self.sign(it.value)),
-            recovery: theirs.recovery.map(|it| self.sign(it.value)),
-            restoration: theirs.restoration.map(|it| self.sign(it.value)),
-            // A thief must not be able to use the serials up.
-            mandate: theirs.mandate.map(|it| {
-                let serial = if is_settled { it.value.serial } else { 0 };
-                Box::new(self.sign(Mandate { serial, ..it.value }))
-            }),
-            credentials,
+            credentials: self.credentials()?,
+            confirmed_claims: self.prefixes.clone(),
         };
-        Ok((statements, foreign))
-    }
-
-    /// A claim that only this folder has is of a history that a restore has undone. It must not be confirmed again,
-    /// since its log is gone, and nor may its prefix go to another site.
-    fn claims_again(&self, theirs: &PrefixClaims, is_stolen: bool) -> PrefixClaims {
-        let is_forged = |claim: &PrefixClaim| {
-            let mut ours = self.prefixes.iter().filter(|it| theirs.contains(it));
-            is_stolen
-                && claim.is_confirmed
-                && ours.any(|it| it.prefix == claim.prefix && it != claim)
-        };
-        let lost = self.prefixes.iter().filter(|it| !theirs.contains(it));
-        (theirs.iter().copied().filter(|it| !is_forged(it)))
-            .chain(lost.map(|it| PrefixClaim::reservation(it.prefix)))
-            .map(|claim| self.sign(claim))
-            .collect()
+        Ok(records.sign_again(self, survey, is_stolen))
     }
 
     /// The root before this one, if there was one.
@@ -218,24 +179,7 @@ impl Authority {
 
     /// The statement that ends every certificate from the root before this one.
     pub fn retirement(&self) -> Option<Statements> {
-        let (number, key) = self
-            .roots()
-            .so_far()
-            .nth(self.root.number.checked_sub(1)?.into())?;
-        let record = Credential {
-            holder: Identity::Root(number),
-            serial: 0,
-            key,
-            root: number,
-            revoked: true,
-            limits: None,
-        };
-        let credentials = vec![self.sign(record)].into();
-        Some(Statements {
-            rollovers: self.rollovers.clone(),
-            credentials,
-            ..Statements::default()
-        })
+        orders::rollover::retirement(self, &self.rollovers)
     }
 
     /// Call this once the group has the [`retirement`](Self::retirement). No folder here trusts that root again.
@@ -249,53 +193,6 @@ impl Authority {
             files::distrust(&folder, self.predecessor().map(|root| (root, Ended::All)))?;
         }
         self.note_credentials(&retirement.credentials)
-    }
-}
-
-/// What root number `root` adds to `ours` from `theirs`, and those of an earlier root's records that were made
-/// elsewhere. See [`Authority::sign_again`].
-pub(crate) fn records_to_keep(
-    ours: &CredentialList,
-    theirs: &Statements,
-    root: u8,
-    is_stolen: bool,
-) -> (Vec<Credential>, Vec<Credential>) {
-    let (signer, mut kept, mut foreign) = (theirs.root_number(), Vec::new(), Vec::new());
-    for record in theirs.credentials.iter() {
-        let our = ours.rival_of(record);
-        let is_server = matches!(record.holder, Identity::Server(_));
-        kept.push(match our {
-            _ if signer == root => record.clone(),
-            // Only a later root retires one.
-            _ if matches!(record.holder, Identity::Root(it) if it >= signer) => continue,
-            Some(our) if our.serial > record.serial || our == record => continue,
-            Some(our) if our.key == record.key && !is_server => Credential {
-                revoked: our.revoked || record.revoked,
-                ..our.clone()
-            },
-            _ => {
-                foreign.push(record.clone());
-                let may_be_ours =
-                    record.revoked && ours.get(&record.holder).is_none() && !is_server;
-                if is_stolen && !may_be_ours {
-                    continue;
-                }
-                adopted(record, our, signer)
-            }
-        });
-    }
-    (kept, foreign)
-}
-
-/// A `record` that root number `signer` made elsewhere, in a form that does not outlast that root.
-fn adopted(record: &Credential, our: Option<&Credential>, signer: u8) -> Credential {
-    let next = our.map_or(0, |it| it.serial.saturating_add(1));
-    Credential {
-        serial: record
-            .serial
-            .clamp(next, next.saturating_add(MAX_SERIALS_AHEAD)),
-        root: record.root.min(signer),
-        ..record.clone()
     }
 }
 

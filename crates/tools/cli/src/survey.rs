@@ -4,14 +4,16 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     path::Path,
+    thread,
+    time::Duration,
 };
 
 use anyhow::Context;
 use api::{Client, PublicDirectory};
 use authority::{Authority, Paths};
-use directory::{Member, ServerId};
-use orders::Members;
+use directory::{LogId, Member, ServerId};
 pub use orders::Survey;
+use orders::{Current, Members, Unheard};
 
 use crate::{
     consent::Consent,
@@ -21,6 +23,36 @@ use crate::{
 
 /// A thief may have listed thousands of servers.
 const CALLS_AT_ONCE: usize = 256;
+/// A server that is in touch with the control group's leader has its directory far sooner.
+const CATCH_UP: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The flag of a command that needs a [`Current`] survey.
+#[derive(clap::Args)]
+pub struct Without {
+    /// Do not wait for these servers, which are lost or stolen. Whatever only they know of is given up
+    #[arg(long = "without", value_name = "ID,...", value_parser = server_ids, default_value = "", hide_default_value = true)]
+    pub servers: BTreeSet<ServerId>,
+}
+
+impl Without {
+    /// Waits for as long as it takes, and says what for.
+    pub fn current(&self, authority: &Authority, group: &mut Group) -> anyhow::Result<Current> {
+        let mut said = String::new();
+        loop {
+            let news = match Current::take(authority, group, &self.servers) {
+                Err(error) if error.is::<Unheard>() => format!("waiting: {error}"),
+                outcome => return outcome,
+            };
+            if news != said {
+                eprintln!("{news}");
+                said = news;
+            }
+            group.move_on();
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+}
 
 /// Fails unless the group is under the folder's root. Otherwise `group` is kept from the servers that have been
 /// removed, and `authority` learns the present handshake key.
@@ -132,6 +164,10 @@ fn refuses_us(error: &anyhow::Error) -> bool {
     ) || error.to_string().contains("received fatal alert")
 }
 
+pub fn distrusts_our_root(error: &impl ToString) -> bool {
+    error.to_string().contains("fatal alert: UnknownCA")
+}
+
 /// Makes `call` at each of `members`, and returns the answers.
 pub fn ask_each<T: Send>(
     group: &Group,
@@ -151,6 +187,24 @@ pub fn ask_each<T: Send>(
 impl orders::Servers for Group {
     fn any_directory(&mut self) -> anyhow::Result<PublicDirectory> {
         self.ask(Client::directory)
+    }
+
+    fn confirmed_directory(&mut self) -> Option<(ServerId, PublicDirectory)> {
+        let leader_in = |status: &api::GroupStatus| {
+            let (_, log) = status.logs.iter().find(|(id, _)| *id == LogId::Control)?;
+            log.as_ref().and_then(|it| it.settled_leader())
+        };
+        let status = self.ask(Client::status).ok()?;
+        let leader = leader_in(&status)?;
+        let there = self.at(status.layout.members.get(&leader)?);
+        if let Ok(directory) = there.with_timeout(PROBE_TIMEOUT).directory() {
+            return Some((leader, directory));
+        }
+        // The members' own addresses may be out of reach from here.
+        thread::sleep(CATCH_UP);
+        let (later, directory) = self.ask(|it| Ok((it.status()?, it.directory()?))).ok()?;
+        (later.seen_by == status.seen_by && leader_in(&later) == Some(leader))
+            .then_some((leader, directory))
     }
 
     fn directories(&self, members: &Members) -> BTreeMap<ServerId, PublicDirectory> {
@@ -206,7 +260,7 @@ pub fn server_ids(text: &str) -> anyhow::Result<BTreeSet<ServerId>> {
 /// What to do when the group refuses the credentials of a command that has the root key.
 pub fn or_a_new_admin(error: anyhow::Error) -> anyhow::Error {
     match refuses_us(&error) {
-        true if error.to_string().contains("fatal alert: UnknownCA") => error.context(
+        true if distrusts_our_root(&error) => error.context(
             "the servers do not trust the root of these credentials. If they are on copies from before it, give each the \
              root.pem of its folder here, and restart it. Otherwise run `wrenfield credential issue admin NAME` with a \
              name that has never been used, and repeat this with its folder as --credentials",

@@ -10,15 +10,18 @@
 //! Nothing here touches a socket, a disk or a clock, so the simulation runs it too.
 
 pub mod belief;
+mod current;
 mod histories;
 pub mod recovery;
 mod roll_call;
+pub mod rollover;
 mod sources;
 mod survey;
 pub mod text;
 mod wishes;
 
 pub use anyhow::Result;
+pub use current::{Current, Unheard};
 pub use roll_call::RollCall;
 pub use sources::{Folder, Members, Roster, Servers};
 pub use survey::{Survey, Verified};

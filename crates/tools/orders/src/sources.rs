@@ -60,6 +60,8 @@ pub trait Folder {
 pub trait Servers {
     /// That of whichever server the operator's own list leads to.
     fn any_directory(&mut self) -> Result<PublicDirectory>;
+    /// The control group's leader, and a directory that has all that it has committed. `None` if no leader is reached.
+    fn confirmed_directory(&mut self) -> Option<(ServerId, PublicDirectory)>;
     /// Leaves out those that are silent.
     fn directories(&self, members: &Members) -> BTreeMap<ServerId, PublicDirectory>;
     fn replicas(&self, members: &Members) -> BTreeMap<ServerId, Result<Replicas>>;

@@ -41,6 +41,8 @@ pub struct Survey {
     seen: Vec<PublicDirectory>,
     /// The servers on record here that have answered, whose directories come first. A thief could list one server many times.
     on_record: Vec<ServerId>,
+    /// Likewise for those that only a directory lists.
+    listed: BTreeSet<ServerId>,
 }
 
 impl Survey {
@@ -77,8 +79,27 @@ impl Survey {
         }
         let on_record = recorded.keys().filter_map(|id| answers.remove_entry(id));
         let (on_record, mut seen): (Vec<_>, Vec<_>) = on_record.unzip();
+        let listed = answers.keys().copied().collect();
         seen.extend(answers.into_values().chain(Some(first).filter(goes_on)));
-        Ok(Self { seen, on_record })
+        Ok(Self {
+            seen,
+            on_record,
+            listed,
+        })
+    }
+
+    pub(crate) fn has_heard(&self, id: ServerId) -> bool {
+        self.on_record.contains(&id) || self.listed.contains(&id)
+    }
+
+    /// Adds a later answer. Returns false if it is of another history.
+    pub(crate) fn include(&mut self, later: PublicDirectory) -> bool {
+        let is_like = |it: &PublicDirectory| {
+            it.group == later.group && it.signed.is_of_the_history_of(&later.signed)
+        };
+        let belongs = self.seen.iter().any(is_like);
+        self.seen.extend(belongs.then_some(later));
+        belongs
     }
 
     /// Whether most of the other servers say so.

@@ -331,3 +331,33 @@ fn a_root_that_is_claimed_and_never_confirmed_holds_up_no_rekey_or_retirement() 
     assert_is_served(&mut world, vehicle);
     assert_heals(&mut world);
 }
+
+#[test]
+fn a_root_that_the_directory_leaves_out_keeps_its_reports() {
+    let mut world = one_region(1);
+    let root = world.add_root(SITE);
+    let vehicle = enroll(&mut world, root);
+    world.forget_last_reader();
+    assert_is_served(&mut world, vehicle);
+    let holders = |world: &World| {
+        let replicas = world.replica_reports().into_values().flatten();
+        replicas
+            .filter(|it| it.log == LogId::Shard(root) && it.applied.index > 0)
+            .count()
+    };
+
+    let mut roll = world.plan_roll(&Default::default()).unwrap();
+    if let Request::FreshRekey { signed, .. } = &mut roll {
+        signed.prefixes = PrefixClaims::default();
+    }
+    world.command(roll);
+    world.run_for(seconds(5));
+    world.forget_commands();
+    world.recover();
+    world.run_for(seconds(15));
+    assert!(world.directory().has_dropped_root(root));
+    assert_eq!(holders(&world), 5);
+    black_out(&mut world);
+    world.run_for(seconds(20));
+    assert_eq!(holders(&world), 5);
+}

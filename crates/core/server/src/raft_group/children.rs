@@ -41,13 +41,15 @@ impl RaftGroup {
     }
 
     /// A dropped child may never have had a leader to ask. So the directory's word is taken, but only for a replica
-    /// that knows of no `Open`, or of no claim to its prefix, and so has nothing that was ever acknowledged.
+    /// that knows of no `Open`, or is of a root and holds no report, and so has nothing that was ever acknowledged.
     pub(super) fn is_dropped(&self, cx: &Context) -> bool {
         let series = cx.directory().latest_series();
         let LogId::Shard(shard) = self.log else {
             return false;
         };
-        cx.directory().has_dropped_root(shard)
+        let has_reports =
+            || self.had_history || self.shard().is_some_and(|it| it.has_reports(&self.replica));
+        cx.directory().has_dropped_root(shard) && !has_reports()
             || cx.layout().has_dropped(shard, series)
                 && matches!(self.stage(), ReplicaStage::Unopened { .. })
     }

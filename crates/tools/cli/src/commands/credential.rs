@@ -234,7 +234,7 @@ impl Issue {
         println!("issued {holder} in {}", folder.display());
         if is_server {
             println!(
-                "its old key ends now: put key.pem and cert.pem in its credentials_dir, and restart it"
+                "its old key ends now: put key.pem, cert.pem and root.pem in its credentials_dir, and restart it"
             );
         }
         let told = audience.and_then(|audience| audience.publish(&record).map(|_| audience));

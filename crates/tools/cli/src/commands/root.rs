@@ -14,7 +14,6 @@ use api::{
 };
 use authority::{Authority, Paths};
 use directory::{LogId, Statements};
-use orders::Folder;
 use wire::SessionId;
 
 use super::{
@@ -26,7 +25,7 @@ use crate::{
     group::{Group, PROBE_TIMEOUT, Target},
     harm,
     overview::Overview,
-    survey::{self, Survey},
+    survey::{self, Without},
     text,
 };
 
@@ -67,6 +66,8 @@ struct Roll {
     #[arg(long)]
     stolen: bool,
     #[command(flatten)]
+    without: Without,
+    #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
     target: Target,
@@ -87,6 +88,8 @@ struct Retire {
     // journal/bug-094-retired-roots-vehicles-go-on.md.
     #[arg(long)]
     stolen: bool,
+    #[command(flatten)]
+    without: Without,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -113,8 +116,10 @@ impl Roll {
         };
         let is_out_of_reach = group.is_none();
         if let Some(mut group) = group {
-            seen = group.latest_directory()?.signed;
+            let latest = group.latest_directory()?;
+            seen = latest.signed.clone();
             Authority::check_roll(paths, &self.key, self.next.as_deref(), &seen)?;
+            self.check_is_trusted(paths, &group, &latest)?;
         }
         let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
         let mut authority = match roll() {
@@ -183,6 +188,35 @@ impl Roll {
         Ok(())
     }
 
+    /// A server reads its roots only as it starts. One that lacks the successor would refuse every new credential.
+    fn check_is_trusted(
+        &self,
+        paths: &Paths,
+        group: &Group,
+        seen: &api::PublicDirectory,
+    ) -> anyhow::Result<()> {
+        if Authority::public_key_in(&self.key)? != seen.handshake_key.successor {
+            return Ok(());
+        }
+        let mut servers = seen.layout.in_service();
+        servers.retain(|id, _| !self.without.servers.contains(id));
+        let visitor = group.showing(&Authority::visitor(paths, &self.key)?);
+        let mut answers = survey::ask_each(&visitor, &servers, |server| {
+            Ok(server
+                .health()
+                .is_err_and(|it| survey::distrusts_our_root(&it)))
+        });
+        answers.retain(|_, distrusts| *distrusts);
+        ensure!(
+            answers.is_empty(),
+            "the successor is not yet trusted by {}, so the group was not changed. Copy {} to the \
+             credentials_dir of each, restart them one at a time, and run this again. If one is stolen, name it with --without",
+            text::servers(&Vec::from_iter(answers.into_keys())),
+            paths.admin().join(api::credentials::ROOT_FILE).display()
+        );
+        Ok(())
+    }
+
     /// Whichever copy of the folder first made this roll had to retire the root before last.
     fn take_as_retired(&self, paths: &Paths) -> anyhow::Result<()> {
         self.consent.ask(
@@ -233,14 +267,15 @@ impl Roll {
     fn tell_group(&self, authority: &mut Authority, paths: &Paths) -> anyhow::Result<u16> {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
-        let survey = Survey::take(authority, &mut group)?;
+        let survey = self.without.current(authority, &mut group)?;
         check_is_the_latest(authority, &survey.statements())?;
+        self.check_is_trusted(paths, &group, survey.latest())?;
         // Real vehicles would follow a rollover wherever they heard of it.
         ensure!(
             !(Authority::is_rehearsing(paths)? && survey.latest().signed.is_still_a_copy()),
             "it is a rehearsal, or half restored"
         );
-        let (signed, foreign) = authority.sign_again(&survey.statements(), self.stolen)?;
+        let (signed, foreign) = authority.sign_again(&survey, self.stolen)?;
         if let Some(allowed) = signed
             .mandate
             .as_ref()
@@ -309,9 +344,10 @@ impl Retire {
             credentials.identity()
         );
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
-        let directory = group.latest_directory()?;
+        let survey = self.without.current(&authority, &mut group)?;
+        let directory = survey.latest();
 
-        authority.note_credentials(&authority.verified(&directory.signed).credentials)?;
+        authority.note_credentials(&survey.signed(&authority).credentials)?;
         let records = authority.credentials()?;
         let not_replaced = records
             .iter()

@@ -57,6 +57,10 @@ impl Shard {
         self.state.replica_stage(replica.unapplied_proposals())
     }
 
+    pub fn has_reports(&self, replica: &Replica) -> bool {
+        self.state.has_reports(replica.unapplied_proposals())
+    }
+
     /// Whoever has a child's `Open` must also know that it is `Ready`. Otherwise one unsafe recovery could lose both
     /// that and the parent's `Close`, and leave the parent and the child open side by side.
     pub(super) fn is_too_soon_to_open(&self, cx: &Context) -> bool {

@@ -313,6 +313,12 @@ impl State {
         ReplicaStage::Unopened { log_number }
     }
 
+    /// Whether it has saved any, or will have once those entries are applied.
+    pub fn has_reports<'a>(&self, unapplied: impl Iterator<Item = &'a Bytes>) -> bool {
+        let mut entries = unapplied.filter_map(decompress);
+        self.reports > 0 || entries.any(|it| entry::reports_in(&it).next().is_some())
+    }
+
     /// Whether a peer's state is safe to go on from. It may still be false.
     fn is_well_formed(&self) -> bool {
         let counts = [self.reports, self.time.0, self.manifest.flushes()];

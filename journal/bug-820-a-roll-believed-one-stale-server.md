@@ -1,0 +1,29 @@
+# Bug 820: a roll believed one stale server, and `recover` then deleted a shard
+
+Status: fixed, with bugs 821 and 822, which have the same cause. Found by testers of operators' tools and of untried leads.
+
+`root roll` was run while only an empty or stale server answered. A new root's statements replace the old one's everywhere, so the group lost whatever that server lacked: an added site's claim (820), a revocation and the archive (821),
+or the count of unsafe recoveries (822). With no claim, the site's shard stopped. `recover` left it out of the layout, and every server deleted its acknowledged reports.
+
+There were three causes, and each is fixed by itself.
+
+| Cause | Fix |
+|---|---|
+| Any one answer counted as a survey | `sign_again` takes an `orders::Current`. That needs the directory of the control group's leader, or else an answer from every server. `root roll` and `root retire` wait for one |
+| A confirmed claim that only the folder had became a reservation | That now happens only if the group has been restored, or has reserved or reassigned the prefix |
+| A server discarded an added root that had no claim and no listing | It keeps any replica that has a report, applied or not, whether it is running or only on disk |
+
+A thief can leave the control group with no leader, and keep a server silent. `--without` names such servers, so nobody can block a cure. `--yes` does not do that, since scripts give it for other questions.
+
+| Option | Why it lost |
+|---|---|
+| Believe most of the servers | Two that were down, and an emptied one that has learnt from them, are most of five. The simulated test below is that case |
+| Have servers refuse statements that drop something | The server that is called is the stale one, and it would agree. If its peers then refused, the group would be under two roots. The old root's thief could also sign more at any moment, and so block the roll |
+
+The other commands that sign were read too. `recover`, `unsafe-recover` and `upgrade --finalise` need every server, a claim needs two thirds of them, and the control group checks each mandate against the present one.
+`rekey --fresh` and `credential issue` only add to what the group has.
+
+The cost is that a roll no longer begins while the control group has no leader and a server is silent. It could not finish then anyway. What is signed between the survey and the order is still lost.
+
+Four storms of nineteen now roll and retire the root beside stale, empty and cut-off servers, with the commands' own planners. The scripted tests are `a_new_root_signs_nothing_on_the_word_of_a_majority_that_is_stale_or_empty`,
+`a_root_that_the_directory_leaves_out_keeps_its_reports`, and the cases `commands/roll_beside_one_stale_server_*.py` and `commands/roll_goes_on_without_servers_that_are_named.py`.
