@@ -1,5 +1,9 @@
 //! The command line: the server, and all that an operator needs, in one binary.
 
+// First, so that every other module has its macros.
+#[macro_use]
+mod printing;
+
 mod anycast;
 mod archiving;
 mod bridge;
@@ -73,7 +77,15 @@ fn main() -> ExitCode {
     // A broken invariant on any thread stops the server.
     daemon::abort_on_panic();
     let Arguments { dir, command } = Arguments::parse();
-    match command.run(&Paths::new(dir)) {
+    let outcome = command
+        .run(&Paths::new(dir))
+        .and_then(|code| match printing::failure() {
+            Some(error) => anyhow::bail!(
+                "the command was carried out, but its output could not be written: {error}"
+            ),
+            None => Ok(code),
+        });
+    match outcome {
         Ok(code) => {
             host::stderr::flush();
             code

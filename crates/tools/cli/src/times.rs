@@ -59,6 +59,7 @@ pub fn date(time: WallTime) -> String {
 
 /// Like `15min` or `1h 30min`.
 pub fn span(text: &str) -> anyhow::Result<Duration> {
+    const MAX_DIGITS: usize = 18;
     // `humantime` would take "1 5min" for 15 minutes.
     let words = Vec::from_iter(text.split_whitespace());
     let is_in_a_number = |it: char| it.is_ascii_digit() || it == '.';
@@ -67,6 +68,12 @@ pub fn span(text: &str) -> anyhow::Result<Duration> {
     ensure!(
         !words.windows(2).any(divides_a_number),
         "give each number a unit, like 1h 30min"
+    );
+    // It also panics if the seconds add up to just the most that it can hold.
+    let mut numbers = text.split(|it: char| !it.is_ascii_digit());
+    ensure!(
+        numbers.all(|it| it.len() <= MAX_DIGITS),
+        "that number is too large"
     );
     Ok(humantime::parse_duration(text)?)
 }
