@@ -35,9 +35,16 @@ pub fn of_cutting_off(group: &mut Group, servers: &BTreeSet<ServerId>) -> Vec<St
 }
 
 /// The removal of a stolen server must not wait, and so `is_urgent` counts only harm that is certain.
-pub fn of_giving_up(group: &mut Group, server: ServerId, is_urgent: bool) -> Vec<String> {
+pub fn of_giving_up(
+    group: &mut Group,
+    servers: &BTreeSet<ServerId>,
+    is_urgent: bool,
+) -> Vec<String> {
+    if servers.is_empty() {
+        return Vec::new();
+    }
     assess(group, |status| {
-        let mut objections = health::objections(status, &[server].into(), Removal::Wipe, 0);
+        let mut objections = health::objections(status, servers, Removal::Wipe, 0);
         objections.retain(|it| {
             !is_urgent || matches!(it, Objection::Voters { .. } | Objection::Pieces { .. })
         });

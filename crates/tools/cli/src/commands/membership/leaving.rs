@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{bail, ensure};
+use api::Health;
 use api::credentials::REVOKED_FILE;
-use api::{Health, Progress, PublicDirectory};
 use authority::{Authority, Paths};
-use directory::{Layout, LayoutError, LogId, Member, ServerId};
+use directory::{Layout, LayoutError, Member, ServerId};
 
-use super::{list_targets, tell_router};
+use super::{
+    draining::{self, Draining},
+    list_targets, tell_router,
+};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
@@ -92,24 +95,6 @@ impl Servers {
         );
         Ok(there)
     }
-
-    /// A site's servers all begin to drain, or none does. One at a time, each would hand its replicas to the next.
-    fn begin_to_drain(
-        &self,
-        group: &mut Group,
-        servers: &[(ServerId, Member)],
-    ) -> anyhow::Result<()> {
-        if self.site.is_some() {
-            let mut trial = group.ask(api::Client::directory)?.layout;
-            for (id, _) in servers {
-                trial.drain(*id)?;
-            }
-            for (id, _) in servers {
-                let _moves = group.ask(|server| server.drain(*id))?;
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Move a server's replicas elsewhere. Routes leave it, but it answers vehicles until it is removed
@@ -130,19 +115,18 @@ impl Drain {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let servers = self.servers.look_up(&mut group)?;
-        if !self.cancel {
-            self.servers.begin_to_drain(&mut group, &servers)?;
-        }
+        let begun = (!self.cancel).then(|| Draining::begin(&mut group, &ids_of(&servers)));
+        let begun = begun.transpose()?;
         for (id, Member { name, .. }) in servers {
-            if self.cancel {
+            if let Some(draining) = &begun {
+                draining.wait_for(&mut group, id)?;
+                println!(
+                    "server {id} ({name}) holds no replicas now; `wrenfield remove {id}` retires it"
+                );
+            } else {
                 group.finish(|server| server.cancel_drain(id))?;
                 println!(
                     "server {id} ({name}) is back in service, and the group will move replicas to it"
-                );
-            } else {
-                drain(&mut group, id)?;
-                println!(
-                    "server {id} ({name}) holds no replicas now; `wrenfield remove {id}` retires it"
                 );
             }
         }
@@ -150,34 +134,8 @@ impl Drain {
     }
 }
 
-/// Once the drain has begun this only watches, since to go on asking for it would undo a cancellation.
-fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
-    let (mut begun_by, mut is_cancelled) = (None, false);
-    group.finish(|server| {
-        let asked = begun_by.is_none().then(|| server.drain(id)).transpose()?;
-        let PublicDirectory {
-            version, layout, ..
-        } = server.directory()?;
-        let is_draining = layout
-            .members
-            .get(&id)
-            .is_some_and(|member| member.draining);
-        is_cancelled = !is_draining && begun_by.is_some_and(|begun_by| version > begun_by);
-        begun_by = begun_by.or(is_draining.then_some(version));
-        let waiting_for = match asked {
-            Some(progress) => progress.waiting_for,
-            None if is_cancelled => Vec::new(),
-            None if is_draining => layout.logs_held_by(id).collect(),
-            // This server's directory is from before the drain.
-            None => vec![LogId::Control],
-        };
-        Ok(Progress { waiting_for })
-    })?;
-    ensure!(
-        !is_cancelled,
-        "the drain of server {id} has been cancelled, so it stays in service"
-    );
-    Ok(())
+fn ids_of(servers: &[(ServerId, Member)]) -> Vec<ServerId> {
+    servers.iter().map(|(id, _)| *id).collect()
 }
 
 /// Take a server out of the group for good, and wait until its replicas are rebuilt elsewhere
@@ -217,11 +175,21 @@ impl Remove {
         let record = Authority::open(paths.dir()).and_then(|it| it.bootstrap());
         let has_begun = record.is_ok_and(|it| it == authority::Bootstrap::Finished)
             || group.latest_directory()?.version > 0;
-        if !self.now && has_begun {
-            self.servers.begin_to_drain(&mut group, &servers)?;
+        let may_drain = !self.now && has_begun;
+        let (living, dead): (Vec<_>, Vec<_>) = (servers.iter().cloned())
+            .partition(|(id, member)| may_drain && can_hand_over(&group, *id, member));
+        if may_drain && self.servers.site.is_some() {
+            draining::check_room(&mut group, &ids_of(&servers))?;
         }
-        for (id, member) in &servers {
-            self.remove(paths, &mut group, (*id, member), has_begun)?;
+        self.ask_if_needed(&mut group, &ids_of(&dead))?;
+        // These go first, while the answer holds. That needs no quorum, and the others' drains may be waiting for it.
+        for (id, member) in &dead {
+            self.remove(paths, &mut group, (*id, member), false)?;
+        }
+        let draining = Draining::begin(&mut group, &ids_of(&living))?;
+        for (id, member) in &living {
+            draining.wait_for(&mut group, *id)?;
+            self.remove(paths, &mut group, (*id, member), true)?;
         }
         if !has_begun {
             println!(
@@ -243,33 +211,15 @@ impl Remove {
         paths: &Paths,
         group: &mut Group,
         (id, member): (ServerId, &Member),
-        has_begun: bool,
+        is_drained: bool,
     ) -> anyhow::Result<()> {
-        let health = || group.at(member).with_timeout(PROBE_TIMEOUT).health();
-        let retires = !self.now
-            && has_begun
-            && group.is_running(id, member)
-            && matches!(
-                health(),
-                Ok(Health::Healthy
-                    | Health::Draining
-                    | Health::SlowNetwork
-                    | Health::SlowDisk
-                    | Health::SlowCpu)
-            );
-        if retires {
-            drain(group, id)?;
-        } else {
-            self.ask_if_needed(group, id)?;
-        }
-
         // The removal holds from the first answer on. What is left after that is repair.
         let removal = group.ask(|server| server.remove(id));
         if removal.is_err() {
             self.suggest_recover(id);
         }
         let _repair = removal?;
-        if retires {
+        if is_drained {
             // Its peers no longer speak to it. For the same reason it takes note, but never answers.
             group.at(member).with_timeout(FAREWELL).remove(id).ok();
         }
@@ -300,27 +250,48 @@ impl Remove {
         }
     }
 
-    fn ask_if_needed(&self, group: &mut Group, id: ServerId) -> anyhow::Result<()> {
-        let mut layout = group.latest_directory()?.layout;
-        // A repeat changes nothing.
-        if layout.removed.contains(&id) {
+    fn ask_if_needed(&self, group: &mut Group, ids: &[ServerId]) -> anyhow::Result<()> {
+        if ids.is_empty() {
             return Ok(());
         }
-        // The server that is asked may have missed the first two removals, and take a third of five.
-        if let Err(refusal) = layout.remove(id) {
-            self.suggest_recover(id);
-            return Err(refusal.into());
+        let mut layout = group.latest_directory()?.layout;
+        // A repeat changes nothing.
+        let ids = Vec::from_iter(
+            ids.iter()
+                .copied()
+                .filter(|id| !layout.removed.contains(id)),
+        );
+        for &id in &ids {
+            // The server that is asked may have missed the first two removals, and take a third of five.
+            layout
+                .remove(id)
+                .inspect_err(|_| self.suggest_recover(id))?;
         }
-        let harms = harm::of_giving_up(group, id, self.now);
+        let harms = harm::of_giving_up(group, &ids.iter().copied().collect(), self.now);
         if harms.is_empty() {
             return Ok(());
         }
+        let (disks, them, they) = match ids.len() {
+            1 => ("its disk", "it", "It"),
+            _ => ("their disks", "them", "They"),
+        };
         self.consent.ask(&format!(
-            "This gives up server {id} and its disk for good, without draining it.\n{}\nIt may have the only copy of \
-             some acknowledged reports. If it can be brought back, do that instead.",
+            "This gives up {} and {disks} for good, without draining {them}.\n{}\n{they} may have the only copy of \
+             some acknowledged reports. If you can bring {them} back, do that instead.",
+            text::servers(&ids),
             harms.join("\n")
         ))
     }
+}
+
+/// Whether it is fit to be drained. Any other is taken to be dead.
+fn can_hand_over(group: &Group, id: ServerId, member: &Member) -> bool {
+    use Health::{CatchingUp, Draining, Healthy, SlowCpu, SlowDisk, SlowNetwork};
+    group.is_running(id, member)
+        && matches!(
+            group.at(member).with_timeout(PROBE_TIMEOUT).health(),
+            Ok(Healthy | CatchingUp | Draining | SlowNetwork | SlowDisk | SlowCpu)
+        )
 }
 
 /// Tells the router, the files beside the root key and the operator that a server has gone.

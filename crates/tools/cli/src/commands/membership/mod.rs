@@ -1,6 +1,7 @@
 //! `add`, `drain` and `remove`: changing which servers are in a running group.
 
 mod add;
+mod draining;
 mod leaving;
 
 use authority::Paths;
