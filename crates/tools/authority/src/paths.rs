@@ -13,6 +13,7 @@
 //! credentials/    those issued later
 //! revocations.json  lets whoever has it revoke any of them, without the root key
 //! vehicles/<name>/
+//! replacing/      a note of each `enroll --replace` that has not finished
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -195,6 +196,12 @@ impl Paths {
             .then(|| Ledger::consult(&self.ledger(), About::Word(word)))
             .transpose()?;
         Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
+    }
+
+    /// The key in the vehicle's credentials, if they are here.
+    pub fn key_of_vehicle(&self, name: &Name) -> Option<wire::PublicKey> {
+        let credentials = files::read_json::<PublicCredentials>(&self.vehicle_credentials(name));
+        Some(credentials.ok()?.certificate.public)
     }
 
     /// The name that the ledger here has for `session`.

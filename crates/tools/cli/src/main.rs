@@ -35,6 +35,7 @@ mod survival;
 mod text;
 mod times;
 mod unconfirmed;
+mod unfinished_replacement;
 mod vehicle_status;
 mod waiting;
 

@@ -43,6 +43,7 @@ impl Confirm {
         );
         let change = format!("any change to {name}");
         Unconfirmed::from_iter([session]).confirm(&mut group, &change, REPEAT)?;
+        crate::unfinished_replacement::forget(paths, name);
         println!("the archive has every revocation, erasure and new key of {name}");
         Ok(())
     }

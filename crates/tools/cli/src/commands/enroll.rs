@@ -20,10 +20,12 @@ use super::register::{
 };
 use super::workshop::Workshop;
 use crate::{
+    consent::Consent,
     group::{Target, unknown_vehicle},
     spreadsheet,
     survey::{self, Survey},
     text::{self, count},
+    unfinished_replacement,
 };
 
 /// Signed side by side, and then written.
@@ -62,6 +64,8 @@ pub struct Enroll {
     #[arg(long, value_name = "FILE", requires = "csv")]
     out: Option<PathBuf>,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
@@ -77,7 +81,16 @@ impl Enroll {
             self.public_key = Some(self.key_of_gateway(name, paths)?);
         }
         if self.replace {
-            return self.replace_key(paths);
+            let replace = || self.replace_key(paths);
+            return match &self.name {
+                Some(name) => unfinished_replacement::guard(
+                    (paths, &own_name(paths, name)?),
+                    self.public_key,
+                    &self.consent,
+                    replace,
+                ),
+                None => replace(),
+            };
         }
         if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
             ensure!(
@@ -241,8 +254,7 @@ impl Enroll {
         // Other commands need its lock, and the store may be slow.
         drop(authority);
         let next_step = format!(
-            "Once that is mended, run `wrenfield confirm {name}`. To repeat this command is harmless too, but replaces \
-             these credentials"
+            "Once that is mended, run `wrenfield confirm {name}`. To repeat this command would replace these credentials"
         );
         (changes.confirm(&mut group, &format!("the new key of {name}"), &next_step))
             .inspect_err(|_| self.say_where_credentials_are(paths, name))?;
@@ -350,6 +362,12 @@ impl Enroll {
         self.say_where_credentials_are(paths, name);
         Ok(vec![enrolled])
     }
+}
+
+/// `word` may be a session id, and the files here go by names.
+fn own_name(paths: &Paths, word: &Name) -> anyhow::Result<Name> {
+    let name = word.as_session().map(|it| paths.name_of(it)).transpose()?;
+    Ok(name.flatten().unwrap_or_else(|| word.clone()))
 }
 
 /// The group's claims to the prefixes that the folder has as lost, by a restore that was given up.
