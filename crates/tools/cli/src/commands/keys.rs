@@ -122,6 +122,9 @@ pub fn revoke(
 ) -> anyhow::Result<()> {
     let found = match group.look_up_vehicle(paths, name) {
         Err(error) if is_homeless(&error) && unregistered => None,
+        Err(error) if let Some(sessions) = sessions_in(&error) => {
+            return revoke_namesakes(group, paths, name, sessions);
+        }
         found => found.map_err(advise_a_block)?,
     };
     let (mut changes, change) = (Unconfirmed::default(), format!("the revocation of {name}"));
@@ -166,6 +169,50 @@ pub fn revoke(
     println!(
         "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
     );
+    Ok(())
+}
+
+/// Those that one name has, if that is what `error` says.
+fn sessions_in(error: &anyhow::Error) -> Option<Vec<SessionId>> {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(api::Error::Refused(Refusal::AmbiguousName(sessions))), _)
+        | (_, Some(Refusal::AmbiguousName(sessions))) => Some(sessions.clone()),
+        _ => None,
+    }
+}
+
+/// A name that was enrolled from two folders has two sessions. But one that only a hash links to it may be another vehicle's.
+fn revoke_namesakes(
+    group: &mut Group,
+    paths: &Paths,
+    name: &Name,
+    mut sessions: Vec<SessionId>,
+) -> anyhow::Result<()> {
+    let (ours, mut changes) = (paths.look_up(name)?, Unconfirmed::default());
+    sessions.extend(ours.filter(|it| !sessions.contains(it)));
+    let (mut revoked, mut in_doubt) = (Vec::new(), Vec::new());
+    for &session in &sessions {
+        let summary = group.summary_if_known(session)?;
+        match summary.as_ref().and_then(|it| it.name.as_ref()) {
+            Some(registered) if registered != name => {}
+            None if Some(session) != ours => {
+                in_doubt.extend(summary.is_none_or(|it| !it.revoked).then_some(session));
+            }
+            _ => revoked.push(session),
+        }
+    }
+    // Sixteen hexadecimal digits may be one vehicle's name and another's id.
+    ensure!(
+        name.as_session().is_none() && in_doubt.is_empty() && !revoked.is_empty(),
+        Refusal::AmbiguousName(sessions)
+    );
+    for &session in &revoked {
+        changes.revoke(group, session)?;
+    }
+    changes.confirm(group, &format!("the revocation of {name}"), REPEAT)?;
+    for session in revoked {
+        println!("revoked {name} (session {session}): no more of its reports will be saved");
+    }
     Ok(())
 }
 
