@@ -103,11 +103,16 @@ fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
     // Others may have added or removed servers. A group that has yet to start can still have its files corrected.
     match Target::default()
         .connect(paths)
-        .and_then(|mut it| it.ask(api::Client::directory))
+        .and_then(|mut it| Ok((it.ask(api::Client::directory)?, it)))
     {
-        Ok(directory) => {
+        Ok((directory, group)) => {
             servers.check_group(directory.group)?;
             servers.catch_up(&directory.layout)?;
+            if let Some(described) = &described {
+                super::membership::take_removals(&mut servers, &group, |member| {
+                    (described.servers.iter()).all(|it| it.addresses().api != member.addresses.api)
+                })?;
+            }
             paths.write_prometheus_targets(directory.layout.servers().map(|(_, it)| it))?;
         }
         Err(error) => {

@@ -92,6 +92,7 @@ impl Add {
             for conflict in authority.reconcile(&group.latest_directory()?.layout)? {
                 println!("took the group's word: {conflict}");
             }
+            super::take_removals(&mut authority, &group, |_| true)?;
             println!(
                 "the records here agree with the group. Delete any server's folder that was written here for a number \
                  that another has taken, and never start it"
@@ -106,6 +107,10 @@ impl Add {
                 let (server, new_site) = self.describe(authority.plan())?;
                 let has_zones = directory.group_version >= directory::GroupVersion::V2;
                 ensure!(self.zone.is_none() || has_zones, api::Refusal::NotFinalised);
+                let new = server.addresses();
+                super::take_removals(&mut authority, &group, |it| {
+                    it.addresses.api == new.api || it.addresses.peers == new.peers
+                })?;
                 authority.provision(server, new_site)?.0
             }
         };
