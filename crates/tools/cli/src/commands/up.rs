@@ -90,7 +90,7 @@ impl Up {
             "`up` needs a group with a router; use `wrenfield server`"
         );
         let router = router::Config::load(&paths.router_config())?;
-        let fleet = self.enroll_fleet(&authority)?;
+        let (names, fleet) = self.enroll_fleet(&authority)?;
         let (controls, kills) = Controls::new();
         let group = Target::default().connect(paths)?;
         let page = Page {
@@ -104,7 +104,7 @@ impl Up {
         running.follow_plan()?;
         if running.wait_until_ready(&authority)? {
             self.set_archive(paths)?;
-            register_fleet(paths, &fleet);
+            register_fleet(paths, names, &fleet);
             say(&format!(
                 "ready: {} in {}, behind {}, with {}",
                 count(running.started.len(), "server"),
@@ -171,34 +171,37 @@ impl Up {
         Ok(authority)
     }
 
-    fn enroll_fleet(&self, authority: &Authority) -> anyhow::Result<Vec<Credentials>> {
+    fn enroll_fleet(
+        &self,
+        authority: &Authority,
+    ) -> anyhow::Result<(Vec<String>, Vec<Credentials>)> {
         let homes: Vec<_> = authority
             .plan()
             .numbered_sites()
             .map(|(id, _)| id)
             .collect();
-        let names = demo_names()
-            .take(self.vehicles as usize)
-            .map(|name| name.parse().expect("a valid name"));
-        let fleet: Vec<_> = names.zip(homes.into_iter().cycle()).collect();
-        authority
-            .enroll_simulated(&fleet)
-            .context("cannot enrol the demo vehicles; use fewer --vehicles")
+        let names = (1..=self.vehicles)
+            .map(|number| format!("demo-{number}").parse().expect("a valid name"));
+        let mut fleet: Vec<_> = names.zip(homes.into_iter().cycle()).collect();
+        // The operator has given that name to a tracker of their own.
+        fleet.retain(|(name, _)| !authority.paths().vehicle_folder(name).exists());
+        let credentials = (authority.enroll_simulated(&fleet))
+            .context("cannot enrol the demo vehicles; use fewer --vehicles")?;
+        Ok((
+            fleet.iter().map(|it| it.0.to_string()).collect(),
+            credentials,
+        ))
     }
 }
 
-fn demo_names() -> impl Iterator<Item = String> {
-    (1..).map(|number| format!("demo-{number}"))
-}
-
 /// They can report without this, but would have no names.
-fn register_fleet(paths: &Paths, fleet: &[Credentials]) {
+fn register_fleet(paths: &Paths, names: Vec<String>, fleet: &[Credentials]) {
     let describe = |(name, it): (_, &Credentials)| api::Registration {
         name,
         session: it.session(),
         public_key: it.certificate.public,
     };
-    let vehicles = demo_names().zip(fleet).map(describe).collect();
+    let vehicles = names.into_iter().zip(fleet).map(describe).collect();
     if let Err(error) =
         super::register::register_if_reachable(Target::default().connect(paths), vehicles)
     {
