@@ -26,7 +26,7 @@ for region in old:
     new[region].objects.update(old[region].objects)
 new["us"].hook = lambda *_: time.sleep(0.7)
 move = lambda region: sp.Popen(
-    group.command("archive", "set", new[region].url, "--region", region),
+    group.command("archive", "set", new[region].url, "--region", region, "--resume-others"),
     stdout=sp.PIPE,
     stderr=sp.STDOUT,
     text=True,

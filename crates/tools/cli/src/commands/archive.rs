@@ -42,6 +42,11 @@ enum Verb {
         /// Move history there once it is this old, such as 6h [default: as it is, or 1day]
         #[arg(long, value_name = "AGE", value_parser = parse_age)]
         after: Option<Duration>,
+        /// Do not ask before ending a pause for the other regions too
+        // It lets a script resume a group that has regions. The gain was not measured. Off by default, since another
+        // store may be half copied. Turn it on once every copy is done. See journal/bug-1010-one-regions-store-ended-every-pause.md.
+        #[arg(long)]
+        resume_others: bool,
         #[command(flatten)]
         risks: Risks,
         #[command(flatten)]
@@ -63,17 +68,16 @@ impl Archive {
                 url,
                 region,
                 after,
+                resume_others,
                 risks,
                 consent,
-            }) => set(
-                group,
-                paths,
-                &Region(region.clone()),
-                url,
-                *after,
-                risks,
-                consent,
-            )?,
+            }) => {
+                let region = &Region(region.clone());
+                if !resume_others {
+                    archiving::ask_before_resuming_others(group, region, consent)?;
+                }
+                set(group, paths, region, url, *after, risks, consent)?;
+            }
             Some(Verb::Pause) => drop(archiving::pause(group)?),
             Some(Verb::Off) => archiving::turn_off(group, paths)?,
         }
