@@ -390,6 +390,9 @@ paths:
     get:
       operationId: directory
       summary: Sites, members, placement, the key schedule, retention and the quota, as this server knows them
+      description: |
+        A reader that sends `wrenfield-timeout-ms`, but neither `user-agent` nor `wrenfield-group-version`, is taken for the
+        client of release 0.1.0. It is not given sites' zones, nor the records of later roles and of limited credentials.
       responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
 
   /v1/replicas:

@@ -38,6 +38,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many milliseconds the caller will wait. The group drops a read that it cannot answer by then.
 pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
 
+/// The latest group version whose records the caller can read.
+pub const VERSION_HEADER: &str = "wrenfield-group-version";
+
 /// The name and value of a header. See [`Client::without_awaiting_backups`].
 pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 
@@ -346,7 +349,11 @@ impl Client {
 
     /// This server's copy, which needs no quorum and may lag.
     pub fn directory(&self) -> Result<PublicDirectory, Error> {
-        self.call(self.request(Method::GET, "directory"))
+        let version = u8::from(directory::GroupVersion::CURRENT).to_string();
+        self.call(
+            self.request(Method::GET, "directory")
+                .header(VERSION_HEADER, version),
+        )
     }
 
     /// What this server says of itself. It fails as [`Self::health`] does.

@@ -32,7 +32,7 @@ pub use bodies::{
     PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
     Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
-pub use client::{Client, NO_WAIT_HEADER, TIMEOUT_HEADER};
+pub use client::{Client, NO_WAIT_HEADER, TIMEOUT_HEADER, VERSION_HEADER};
 pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;

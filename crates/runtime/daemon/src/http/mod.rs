@@ -12,6 +12,7 @@ mod connections;
 mod failure;
 mod gateways;
 mod metrics;
+mod old_readers;
 mod pipeline;
 mod reports;
 mod roles;

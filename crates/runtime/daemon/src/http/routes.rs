@@ -4,7 +4,7 @@ use api::{Compact, FreshRekey, Identity, NewServer, Recover, Rekey, Retain, Unsa
 use axum::{
     Extension, Json,
     extract::{DefaultBodyLimit, Path, Query as Parameters},
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     response::IntoResponse,
     routing::{MethodRouter, delete, get, post, put},
 };
@@ -17,7 +17,7 @@ use super::{
     caller::{Api, ask, ask_for, look},
     commands, confirmation,
     failure::{Failure, Reply},
-    gateways, metrics, reports, scopes,
+    gateways, metrics, old_readers, reports, scopes,
     session_path::Session,
     sessions, vehicles, workshops,
 };
@@ -91,11 +91,17 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/directory",
-            get(async |Extension(caller): Api| -> Reply {
-                let seen = caller.call(Call::Look).await?;
-                let directory = scopes::directory_for(&caller.holder.scope, &seen.directory);
-                Ok(Json(directory).into_response())
-            }),
+            get(
+                async |Extension(caller): Api, headers: HeaderMap| -> Reply {
+                    let seen = caller.call(Call::Look).await?;
+                    let mut directory =
+                        scopes::directory_for(&caller.holder.scope, &seen.directory);
+                    if old_readers::may_be_one(&caller.holder.identity, &headers) {
+                        old_readers::simplify(&mut directory);
+                    }
+                    Ok(Json(directory).into_response())
+                },
+            ),
         ),
         (
             "/v1/counters",
