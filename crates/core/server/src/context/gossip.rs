@@ -21,6 +21,8 @@ const MAX_GIVEN: usize = 8;
 const PEERS_TO_MATCH: usize = 2;
 /// Twice what news usually takes to reach every server.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
+/// Outlasts two check-ins, and is shorter than `credential revoke` waits for a silent server.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct Gossip {
     directory: Arc<Directory>,
@@ -40,6 +42,7 @@ pub(crate) struct Gossip {
     confirmed_version: Option<u64>,
     /// When a backup last brought news of credentials, and the first peers that have since shown that they have it.
     spreading: Option<(Duration, BTreeSet<ServerId>)>,
+    in_touch_until: Duration,
 }
 
 impl Gossip {
@@ -59,6 +62,7 @@ impl Gossip {
             matched: BTreeSet::new(),
             confirmed_version: None,
             spreading: None,
+            in_touch_until: Duration::ZERO,
         };
         gossip.patches.follow(&gossip.directory);
         gossip.adopt(Directory::clone(&gossip.directory), secrets);
@@ -155,6 +159,16 @@ impl Gossip {
     /// enough, since some commands are what mends the control group.
     pub fn may_take_commands(&self) -> bool {
         !self.started_empty || !self.matched.is_empty() || self.is_confirmed()
+    }
+
+    /// The control group's leader, or a peer in another site, knew of no revocation `at` that time that will not reach us.
+    pub fn note_contact(&mut self, at: Duration) {
+        self.in_touch_until = self.in_touch_until.max(at + IN_TOUCH_FOR);
+    }
+
+    /// Whether it would have heard of a revocation that was made a few seconds ago. Nothing checks in before `bootstrap`.
+    pub fn is_in_touch(&self, now: Duration) -> bool {
+        now < self.in_touch_until || self.directory.version == 0
     }
 
     /// Giving out reports needs two peers' word. A server that began with nothing needs the control group's,

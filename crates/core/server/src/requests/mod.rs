@@ -107,7 +107,8 @@ impl Requests {
     ) {
         self.queries += u64::from(matches!(what, Request::Query(_)));
         let registration = Registration::of(&what).map(Box::new);
-        let planned = plan(what, &mut cx.gossip, &cx.redirects)
+        let planned = check_is_in_touch(&what, cx, rpc)
+            .and_then(|()| plan(what, &mut cx.gossip, &cx.redirects))
             .and_then(|(call, logs)| Ok((self.admit(&call, &logs, cx.now)?, call, logs)));
         let (pass, call, unanswered) = match planned {
             Ok((_, Call::ConfirmBackup { .. } | Call::ConfirmCredentials(_), logs))
@@ -623,4 +624,23 @@ impl Open {
             _ => Ok(Answer::WaitingFor(self.unanswered.into_iter().collect())),
         }
     }
+}
+
+/// A removal needs no quorum, and spreads from here for good. So a server that is cut off, and may have missed its
+/// caller's revocation, takes none. It asks its peers, so that the caller's next try may pass.
+fn check_is_in_touch(request: &Request, cx: &Context, rpc: &mut Rpc) -> Result<(), Refusal> {
+    let layout = &cx.gossip.directory().layout;
+    // A drained server is told of its own removal once its peers have stopped speaking to it.
+    let is_a_farewell = |id| id == cx.me && layout.members[&id].draining;
+    let removes =
+        matches!(*request, Request::Remove { id } if layout.has_server(id) && !is_a_farewell(id));
+    // Servers on copies of their disks answer no such question.
+    if !removes || cx.gossip.is_in_touch(cx.now) || cx.awaits_restoration() {
+        return Ok(());
+    }
+    let (run, asked_at) = (cx.run, cx.now);
+    for (peer, _) in layout.servers().filter(|(id, _)| *id != cx.me) {
+        rpc.send(peer, crate::messages::Message::WhatTime { run, asked_at });
+    }
+    Err(Refusal::NotCurrent)
 }
