@@ -109,7 +109,8 @@ class Stage(Faults, Rough, Mailboxes):
 
     def set_archive(self):
         for lake, flags in zip(self.lakes, ([], ["--region", "far"]), strict=False):
-            self.insist("archive", "set", lake, "--after", f"{self.after}s", *flags)
+            resume = ["--resume-others"] * (len(self.lakes) > 1)
+            self.insist("archive", "set", lake, "--after", f"{self.after}s", *flags, *resume)
 
     def check_the_border(self):
         """Searches every disk and store for some reports of each region."""
