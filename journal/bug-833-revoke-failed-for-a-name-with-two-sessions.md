@@ -6,4 +6,6 @@ An old copy of the authority's folder enrolled a name again, offline and with an
 
 It now revokes every session that is registered under the name, or that the folder lists under it. It still refuses, and gives the ids, if only a hash links one of them to the name, since that may be another vehicle.
 
+The refusal was deliberate, and a test in `names.rs` asserted it. That test now expects it only away from the folder. The cost is that an operator who wants to stop only one of the two must give its id.
+
 The case is `commands/an_old_folder_makes_revoke_fail.py`.

@@ -160,7 +160,7 @@ fn a_fleet_with_a_name_that_is_in_use_is_refused_whole_and_leaves_nothing_behind
 
 /// As after a return to an older copy of the authority's folder, on a machine with no network.
 #[test]
-fn a_name_with_two_sessions_is_refused_by_every_command_until_the_operator_settles_it() {
+fn a_name_with_two_sessions_is_refused_until_the_operator_settles_it() {
     let group = Group::new();
     let away = group.away(ADMIN, 1);
     let ledger = group.paths.ledger();
@@ -174,7 +174,9 @@ fn a_name_with_two_sessions_is_refused_by_every_command_until_the_operator_settl
 
     let commands = ["query van", "vehicle van", "revoke van", "erase van --yes"];
     let elsewhere = commands.map(|command| format!("{command} {away}"));
-    let here = commands.into_iter().chain(["enroll van --replace"]);
+    // Here both sessions are known to be that name's, so `revoke` would take both.
+    let here = commands.into_iter().filter(|it| *it != "revoke van");
+    let here = here.chain(["enroll van --replace"]);
     for line in here.chain(elsewhere.iter().map(String::as_str)) {
         assert_mentions(&group.refuse(line), &[&false_id, &true_id]);
     }
