@@ -9,4 +9,6 @@ A server now takes a removal only if, within 3 s, it has checked in with the con
 Two sites that are cut off together still take one. They cannot tell that from the loss of the rest, which is when a removal is needed most. A check-in's answer is dated when it is read, so one that waited through a pause counts too.
 The cost is that the last site left cannot remove anyone. It has too few servers to go on without `unsafe-recover` anyway.
 
+One test in `unsafe_recovery.rs` made its three removals at servers that were alone. It now makes them at pairs, and checks the same.
+
 The case is `commands/a_revoked_admin_removes_a_server.py`.

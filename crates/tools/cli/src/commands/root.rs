@@ -119,7 +119,10 @@ impl Roll {
             let latest = group.latest_directory()?;
             seen = latest.signed.clone();
             Authority::check_roll(paths, &self.key, self.next.as_deref(), &seen)?;
-            self.check_is_trusted(paths, &group, &latest)?;
+            // Otherwise the last rollover must first be ended, which the folder will say.
+            if (seen.root_number().checked_sub(1)).is_none_or(|it| seen.is_retired(it)) {
+                self.check_is_trusted(paths, &group, &latest)?;
+            }
         }
         let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
         let mut authority = match roll() {

@@ -130,15 +130,19 @@ fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_v
 #[test]
 fn status_says_why_shards_wait_after_removals_through_servers_that_could_not_reach_each_other() {
     let group = Group::new();
-    (1..=5).for_each(|server| group.kill(server));
-    [1, 2]
+    // A server takes a removal only while it is in touch with another site.
+    [1, 2, 3, 5]
         .into_iter()
-        .for_each(|lost| _ = group.api(6).remove(ServerId(lost)).unwrap());
-    group.kill(6);
-    let _fifth = group.start_server(5);
+        .for_each(|server| group.kill(server));
+    for lost in [1, 2] {
+        wait_until("a removal", || group.api(6).remove(ServerId(lost)).is_ok());
+    }
+    [4, 6].into_iter().for_each(|server| group.kill(server));
+    let (first, _fifth) = (group.start_server(1), group.start_server(5));
     wait_until("the third removal", || {
         group.api(5).remove(ServerId(3)).is_ok()
     });
+    drop(first);
 
     let _rest = [4, 6].map(|server| group.start_server(server));
     let page = wait_for("the news to spread", || {
