@@ -74,6 +74,16 @@ impl Statement for RestoredAs {
     const KIND: &str = "restored as";
 }
 
+/// The root's word that the group which it is signed for is being bootstrapped, and has this `key`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bootstrapped {
+    pub key: KeyId,
+}
+
+impl Statement for Bootstrapped {
+    const KIND: &str = "bootstrapped";
+}
+
 impl Statement for UnsafeRecoveries {
     const KIND: &str = "unsafe recoveries";
 }

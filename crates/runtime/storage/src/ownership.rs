@@ -160,10 +160,16 @@ impl RollCall {
     /// Likewise, though another call may have cut this one short.
     pub fn answered(&self, store: &Store) -> Result<Vec<ServerId>, Error> {
         store.delete(&Self::path(self.group))?;
-        let answers = store.list(&self.answers())?;
-        for answer in &answers {
-            store.delete(&format!("{}/{}", self.answers(), answer.name))?;
+        let answered = self.answers_so_far(store)?;
+        for server in &answered {
+            store.delete(&format!("{}/{server}", self.answers()))?;
         }
+        Ok(answered)
+    }
+
+    /// The call goes on.
+    pub fn answers_so_far(&self, store: &Store) -> Result<Vec<ServerId>, Error> {
+        let answers = store.list(&self.answers())?;
         Ok(answers
             .iter()
             .filter_map(|it| it.name.parse().ok())

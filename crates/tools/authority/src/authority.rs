@@ -246,6 +246,7 @@ impl Authority {
     /// No command may call this. Tests do, to play a thief or a command that was interrupted.
     #[doc(hidden)]
     pub fn unsurveyed_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
+        crate::restore::check_is_not_replaced(self.paths(), self.directory().group)?;
         let (_lock, file) = (self.lock()?, self.paths().last_series());
         let used = [files::read_json(&file)?, in_use];
         let series = self

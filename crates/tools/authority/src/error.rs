@@ -17,6 +17,11 @@ pub enum Error {
         "this group is a rehearsal in place, or half restored; stop it, and run `wrenfield restore` on the copies of its disks"
     )]
     HalfRestored,
+    #[error(
+        "this group was restored as group {by}, whose vehicles would leave it for any key that is signed here. Give --dir \
+         that group's folder. Only if you have abandoned that group, delete {} and repeat this", note.display()
+    )]
+    Replaced { by: String, note: PathBuf },
     #[error(transparent)]
     Founding(#[from] config::FoundingError),
     #[error(

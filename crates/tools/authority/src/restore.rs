@@ -21,7 +21,7 @@ use crate::{
     root::Root,
 };
 
-/// The folder with a lost group's root key. Nothing in it is changed.
+/// The folder with a lost group's root key. A restore only adds a note to it.
 pub struct OldAuthority {
     paths: Paths,
     root: Root,
@@ -201,6 +201,11 @@ impl OldAuthority {
         Signed::new(RestoredAs { group: new }, old, &self.root.for_handshakes())
     }
 
+    /// Keeps this folder from signing another key for the group `old`, which vehicles would prefer to the new group's.
+    pub fn note_restore(&self, old: u64, new: u64) -> Result<(), Error> {
+        files::write_public(&self.paths.restored_note(old), &format!("{new:016x}\n"))
+    }
+
     fn copy(&self, paths: &Paths, files: &[fn(&Paths) -> PathBuf]) -> Result<(), Error> {
         for file in files {
             let (from, to) = (file(&self.paths), file(paths));
@@ -247,6 +252,18 @@ impl OldAuthority {
         authority
             .write_credentials(&Vec::from_iter(kept.map(|it| authority.sign(it.clone()))).into())?;
         authority.write_group(&series)
+    }
+}
+
+/// Comes before the folder signs any key that vehicles trust.
+pub(crate) fn check_is_not_replaced(paths: &Paths, group: u64) -> Result<(), Error> {
+    let note = paths.restored_note(group);
+    match fs::read_to_string(&note) {
+        Ok(by) => Err(Error::Replaced {
+            by: by.trim().into(),
+            note,
+        }),
+        Err(_) => Ok(()),
     }
 }
 

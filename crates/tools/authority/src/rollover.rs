@@ -30,6 +30,7 @@ impl Authority {
             paths.read_founding_file()?,
             files::lock(&paths.authority())?,
         );
+        crate::restore::check_is_not_replaced(&paths, founding.group)?;
         let rollovers: Vec<SignedHandshakeKey> = files::read_json(&paths.rollovers())?;
         let (roots, given) = (
             founding.roots().as_of(&rollovers),

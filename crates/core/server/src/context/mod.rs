@@ -28,6 +28,9 @@ use crate::{
 /// entries, which stay true. The lease only bounds how late it can be to hear of a rekey, a revoke or an erasure.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
 
+/// Well above a probe's interval and an election together, and below the 12 s for which a restore calls the roll.
+pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(10);
+
 /// Facts, which the parts of a server read and the [`Server`](crate::Server) keeps up to date. Two other things
 /// write here: a committed entry, which can bring a later time or directory, and an operator's signed change.
 pub(crate) struct Context {
@@ -38,6 +41,9 @@ pub(crate) struct Context {
     pub replace_after: Duration,
     /// Monotonic time, as of the input being handled.
     pub now: Duration,
+    ticked_at: Duration,
+    /// The first tick after the process last stood still for [`LONG_SILENCE`].
+    woke_at: Option<Duration>,
     pub clock: Clock,
     pub gossip: Gossip,
     pub redirects: Redirects,
@@ -78,6 +84,8 @@ impl Context {
             run,
             replace_after,
             now,
+            ticked_at: now,
+            woke_at: None,
             clock: Clock::new(run),
             gossip,
             redirects: Redirects::default(),
@@ -86,6 +94,16 @@ impl Context {
             congestion: Congestion::default(),
             stragglers: Vec::new(),
         }
+    }
+
+    pub fn on_tick(&mut self) {
+        if self.now >= std::mem::replace(&mut self.ticked_at, self.now) + LONG_SILENCE {
+            self.woke_at = Some(self.now);
+        }
+    }
+
+    pub fn woke_at(&self) -> Option<Duration> {
+        self.woke_at
     }
 
     pub fn stamp(&self) -> Option<Stamp> {

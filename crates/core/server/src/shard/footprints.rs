@@ -1,7 +1,8 @@
 //! When a leader leaves a [footprint](Footprint) in the store.
 //!
-//! Only the first after a blackout is [waited for](super::rollback). The rest let snapshots of a running group be
-//! noticed too, and tell a running group that it has been restored elsewhere. A pause stops none of them.
+//! Only the first after a [blackout](super::rollback) or a long [silence](super::silence) is waited for. The rest let
+//! snapshots of a running group be noticed too, and tell a running group that it has been restored elsewhere.
+//! A pause stops none of them.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -111,6 +112,11 @@ impl Footprints {
         (attempt.footprint.index == index).then_some(*outcome)
     }
 
+    /// Whether the store has answered an attempt that began at `time` or later.
+    pub fn are_from_since(&self, time: Duration) -> bool {
+        self.last.as_ref().is_some_and(|it| it.0.began >= time)
+    }
+
     /// Whether the store last said that a restored group has taken this one's place.
     pub fn show_a_restore(&self) -> bool {
         matches!(self.last, Some((_, Footprinted::Restored)))
@@ -161,7 +167,9 @@ impl Shard {
             self.footprints.obstacle = None;
             return None;
         }
-        if self.owes_a_footprint(replica, cx) {
+        if self.owes_a_footprint(replica, cx)
+            || !self.footprints.show_a_restore() && self.tick_silence(replica, cx)
+        {
             return self.attempt_footprint(MAX_UNDER_WAY, cx);
         }
         let is_due = self.footprints.show_a_restore()

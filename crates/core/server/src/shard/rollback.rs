@@ -48,8 +48,13 @@ impl RollbackCheck {
 impl Shard {
     /// Call while leading.
     pub(super) fn tick_rollback_check(&mut self, replica: &Replica, cx: &Context) -> Option<Job> {
-        if self.clearance(replica, cx) != Clearance::Nothing {
-            return None;
+        match self.clearance(replica, cx) {
+            Clearance::Nothing => {}
+            Clearance::BeginTheEra => return None,
+            Clearance::Everything => {
+                self.rollback.waiting_since = None;
+                return None;
+            }
         }
         self.rollback.waiting_since.get_or_insert(cx.now);
         let rest = match self.rollback.found {
@@ -79,7 +84,10 @@ impl Shard {
                 true => Clearance::Nothing,
                 false => Clearance::BeginTheEra,
             }
-        } else if self.owes_a_footprint(replica, cx) || self.was_restored(replica, cx) {
+        } else if self.owes_a_footprint(replica, cx)
+            || self.was_restored(replica, cx)
+            || self.may_have_been_restored(replica, cx)
+        {
             Clearance::Nothing
         } else {
             Clearance::Everything
@@ -91,7 +99,8 @@ impl Shard {
         let is_late = |since| cx.now >= since + USUAL_ANSWER_TIME;
         self.rollback.waiting_since.is_some_and(is_late)
             && (self.rollback.found.is_none() && self.is_in_doubt(replica, cx)
-                || self.owes_a_footprint(replica, cx) && !self.is_behind(replica, cx))
+                || self.owes_a_footprint(replica, cx) && !self.is_behind(replica, cx)
+                || self.has_slept_unchecked(replica, cx))
     }
 
     pub(super) fn is_behind(&self, replica: &Replica, cx: &Context) -> bool {
@@ -145,7 +154,7 @@ impl Shard {
     }
 
     #[inline]
-    fn ends_before_a_blackout(&self, cx: &Context) -> bool {
+    pub(super) fn ends_before_a_blackout(&self, cx: &Context) -> bool {
         let era = self.state.ledger.era;
         cx.stamp().is_none_or(|stamp| stamp.era != era) && !cx.clock.has_counted_since(era)
     }

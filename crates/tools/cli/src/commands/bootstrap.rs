@@ -9,9 +9,8 @@ use std::{
 
 use anyhow::{bail, ensure};
 use api::{Client, InitialVoters, Refusal};
-use archive::Store;
 use authority::{Authority, Bootstrap as Record, Paths};
-use directory::{Archive, Directory, SPARE_REPLICAS, ServerId};
+use directory::{SPARE_REPLICAS, ServerId};
 
 use crate::{
     consent::Consent,
@@ -40,9 +39,7 @@ pub struct Bootstrap {
 impl Bootstrap {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (authority, group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
-        if authority.bootstrap()? == Record::NotBegun {
-            check_has_never_run(&authority, paths, &self.consent)?;
-        }
+        super::restore::claim_the_stores(&authority, paths, &self.consent)?;
         let (began, mut said_at) = (Instant::now(), Instant::now());
         let mut progress = Progress::default();
         while let Some(awaited) = advance(&authority, &group, &mut progress)? {
@@ -59,46 +56,6 @@ impl Bootstrap {
         println!("bootstrapped the group; `wrenfield status` shows it electing its leaders");
         Ok(())
     }
-}
-
-/// A copy of the folder from before the bootstrap has no record of it. A restored group is founded with its stores, and
-/// would write over what it left there in its first life.
-fn check_has_never_run(
-    authority: &Authority,
-    paths: &Paths,
-    consent: &Consent,
-) -> anyhow::Result<()> {
-    let ours @ Directory { group, archive, .. } = authority.directory();
-    for (region, url) in archive.iter().flat_map(Archive::stores) {
-        let mut keys = paths
-            .archive_credentials_files(authority.plan(), &region)
-            .into_iter();
-        let mut look = || {
-            let store = Store::new(url, &keys.find(|it| it.exists()).unwrap_or_default())?;
-            let has_run = storage::restore::has_run(&store, *group)?;
-            anyhow::Ok((
-                has_run,
-                super::restore::rivals_in(url, store, paths.dir(), ours)?,
-            ))
-        };
-        match look() {
-            Ok((false, rivals)) if rivals.is_empty() => {}
-            Ok((false, rivals)) => consent.ask(&format!(
-                "{url} shows that another restore has run, as group {}. This one would lack its reports and revocations, and \
-                 each would take some of the vehicles. Go on only if you have abandoned that group.",
-                text::list(rivals.iter().map(|it| format!("{it:016x}")))
-            ))?,
-            Ok((true, _)) => bail!(
-                "{url} shows that this group has run before, so this folder is a copy from before its bootstrap. Nothing was \
-                 changed. If its disks are lost, stop these servers, and run `wrenfield restore --from` that store"
-            ),
-            Err(error) => consent.ask(&format!(
-                "{url} cannot be asked from here whether this group has run before: {error:#}. If it has, this would lose \
-                 its reports and undo its revocations."
-            ))?,
-        }
-    }
-    Ok(())
 }
 
 /// What servers have said in earlier rounds. Among hundreds, some are slow in every one.

@@ -168,6 +168,8 @@ impl Up {
             "{dir} holds a group founded with --sites {sites} --servers-per-site {per_site} \
              --rekey-period {period_s}; leave those flags out to resume it, or choose another --dir"
         );
+        super::restore::claim_the_stores(&authority, paths, &Default::default())
+            .context("`up` cannot bootstrap this group; start its servers with `wrenfield serve`, and run `wrenfield bootstrap`")?;
         Ok(authority)
     }
 

@@ -167,7 +167,7 @@ impl Overview {
             Some(Rollback::Unchecked) => {
                 return format!(
                     "After a blackout or an unsafe recovery, the archive cannot be asked what the logs have lost, so nothing \
-                     is served: {logs}. They go on as soon as their leaders can read and write the store. If it is gone for good, \
+                     is served: {logs}. A long freeze counts as a blackout. They go on as soon as their leaders can read and write the store. If it is gone for good, \
                      stop the servers and run `wrenfield restore --disk` with --store-is-lost. \
                      If the store has a note that the group was leaving it, they need the next store too, and the leaders' logs say what to do.{}",
                     self.first_obstacle()

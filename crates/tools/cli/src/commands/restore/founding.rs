@@ -99,10 +99,10 @@ pub(super) fn run(
     )?;
     let mut unknown = BTreeSet::from_iter(restore::roots_without_backup(survey.backups()));
     unknown.extend((added.keys()).filter(|id| foreseen.get(id).is_some_and(|it| !it.has_backup)));
-    if !args.rehearse && !args.despite_running {
-        let groups = from.iter().map(|it| (old_id, it));
-        check_has_stopped(old_dir, groups.chain(survey.later.iter().copied()))?;
-    }
+    let replaced = || (from.iter().map(|it| (old_id, it))).chain(survey.later.iter().copied());
+    let watch = (!args.rehearse && !args.despite_running)
+        .then(|| check_has_stopped(old_dir, replaced()))
+        .transpose()?;
     let mut loss = vec![describe_loss(&foreseen, &unknown, &survey)];
     if args.consent.asks_only_once() {
         loss.extend(what_is_lacking(
@@ -164,12 +164,18 @@ pub(super) fn run(
     if args.rehearse {
         old.rehearse(paths, draft)?;
     } else {
-        for Source { url, store, .. } in from {
+        for (group, Source { url, store, .. }) in replaced() {
             let left =
-                storage::restore::note::leave(store, old_id, &old.sign_restore(old_id, new_id));
+                storage::restore::note::leave(store, group, &old.sign_restore(group, new_id));
             left.with_context(|| format!("cannot write to {url}; run this again"))?;
         }
+        watch.map_or(Ok(()), |it| it.end())?;
         old.found(paths, draft)?;
+        if let Err(error) = old.note_restore(old_id, new_id) {
+            eprintln!(
+                "the old folder cannot be marked as replaced, so make sure that nobody uses it again: {error}"
+            );
+        }
     }
     fs::remove_file(paths.dir().join(UNFINISHED_FILE))?;
 

@@ -1,12 +1,16 @@
 //! Keeps a repeated command from going back behind a group that has since run in the old one's place.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
-use archive::Store;
 use authority::{Authority, Bootstrap, OldAuthority};
-use directory::Directory;
+use directory::{Bootstrapped, Directory, RestoredAs};
 use server::GroupRecord;
+use storage::restore::note;
+use wire::KeyId;
 
 use super::{
     Restore,
@@ -21,19 +25,15 @@ pub(super) fn check<'a>(
     record: &GroupRecord,
     stores: impl Iterator<Item = &'a Source>,
 ) -> anyhow::Result<Vec<(u64, &'a Source)>> {
-    let is_later = |id, key: wire::KeyId| id != record.id && key.rank() > record.key.rank();
+    let is_later = |id, key: KeyId| id != record.id && key.rank() > record.key.rank();
     let mut stored = Vec::new();
     for source in stores {
-        let groups = match groups_of_the_root(old, source) {
+        let groups = match groups_run_in(old, source) {
             Err(_) if args.abandon_later_group || args.rehearse => continue,
             found => found.context("cannot look for a later group; if you know that none has run, give --abandon-later-group")?,
         };
-        let groups = groups.into_iter().map(|it| it.group);
-        stored.extend(
-            groups
-                .filter(|it| is_later(it.id, it.key))
-                .map(|it| (it.id, source)),
-        );
+        let later = groups.into_iter().filter(|&(id, key)| is_later(id, key));
+        stored.extend(later.map(|(id, _)| (id, source)));
     }
     let mut later = BTreeSet::from_iter(stored.iter().map(|it| it.0));
     if let Ok(folder) = Authority::open(old_dir)
@@ -53,23 +53,32 @@ pub(super) fn check<'a>(
     Ok(stored)
 }
 
-/// The groups of this root that have run in `store`, and are not earlier than the one in `dir`. Two restores of one group
-/// have keys of the same date.
-pub fn rivals_in(
-    url: &str,
-    store: Store,
-    dir: &Path,
-    ours: &Directory,
-) -> anyhow::Result<Vec<u64>> {
-    let source = Source {
-        url: url.into(),
-        store,
-        credentials: None,
-    };
-    let groups = groups_of_the_root(&OldAuthority::open(dir)?, &source)?
-        .into_iter()
-        .map(|it| it.group);
-    let rivals =
-        groups.filter(|it| it.id != ours.group && it.key.rank() >= ours.signed.key_id().rank());
-    Ok(rivals.map(|it| it.id).collect())
+/// The groups of this root that have a backup in a store, or have been bootstrapped there, each with its key.
+fn groups_run_in(root: &OldAuthority, source: &Source) -> anyhow::Result<BTreeMap<u64, KeyId>> {
+    let mut groups = BTreeMap::new();
+    for id in storage::backups::groups(&source.store).with_context(|| source.url.clone())? {
+        let noted = note::read::<Bootstrapped>(&source.store, id, &root.roots())?;
+        groups.extend(noted.map(|it| (id, it.key)));
+    }
+    let backed_up = groups_of_the_root(root, source)?.into_iter();
+    groups.extend(backed_up.map(|it| (it.group.id, it.group.key)));
+    Ok(groups)
+}
+
+/// The groups of the root in `dir` that have run in a store, but for those that `ours` comes after.
+pub(super) fn rivals_in(source: &Source, dir: &Path, ours: &Directory) -> anyhow::Result<Vec<u64>> {
+    let root = OldAuthority::open(dir)?;
+    let (mut replaced, mut others) = (Vec::new(), Vec::new());
+    for (id, key) in groups_run_in(&root, source)? {
+        let is_noted = note::read::<RestoredAs>(&source.store, id, &root.roots())?.is_some();
+        if is_noted && key.rank() < ours.signed.key_id().rank() {
+            replaced.push(key.rank());
+        } else if id != ours.group {
+            others.push((id, key.rank()));
+        }
+    }
+    // Release 0.1.0 left no note in the groups that it replaced.
+    let first = replaced.into_iter().min();
+    others.retain(|it| Some(it.1) > first);
+    Ok(others.into_iter().map(|it| it.0).collect())
 }

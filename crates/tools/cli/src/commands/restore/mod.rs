@@ -2,6 +2,7 @@
 //!
 //! It takes one [`survey`] of the sources, has [`server::restore`] plan the shards, and then does the [`founding`].
 
+mod claim;
 mod clock;
 mod founding;
 mod history;
@@ -29,7 +30,7 @@ use authority::Paths;
 use directory::Region;
 use wire::ShardId;
 
-pub(super) use self::later::rivals_in;
+pub(super) use self::claim::claim_the_stores;
 use self::stores::Source;
 use crate::{archiving::Risks, consent::Consent};
 

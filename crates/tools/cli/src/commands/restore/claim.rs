@@ -1,0 +1,88 @@
+//! Before a restored group is bootstrapped, makes sure that it will be the only one to serve the fleet.
+
+use anyhow::{Context, bail};
+use archive::Store;
+use authority::{Authority, Bootstrap, OldAuthority, Paths};
+use directory::{Archive, Bootstrapped};
+use storage::restore::note::{self, Note};
+
+use super::{later::rivals_in, stores::Source};
+use crate::{consent::Consent, text};
+
+/// A copy of the folder from before the bootstrap has no record of it. A restored group is founded with its stores, and
+/// would write over what it left there in its first life.
+pub fn claim_the_stores(
+    authority: &Authority,
+    paths: &Paths,
+    consent: &Consent,
+) -> anyhow::Result<()> {
+    if authority.bootstrap()? != Bootstrap::NotBegun {
+        return Ok(());
+    }
+    let (ours, mut claimed) = (authority.directory().group, Vec::new());
+    if let Err(refusal) = claim_each(authority, paths, consent, &mut claimed) {
+        for (source, _) in claimed {
+            _ = source.store.delete(&Bootstrapped::path(ours));
+        }
+        return Err(refusal);
+    }
+    for (Source { url, store, .. }, rivals) in claimed {
+        for rival in rivals {
+            let replaced = OldAuthority::open(paths.dir())?.sign_restore(rival, ours);
+            note::leave(&store, rival, &replaced)
+                .with_context(|| format!("cannot write to {url}; run this again"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Adds each store that it has written to, with the rivals there. It writes before it looks, so of two groups that are
+/// bootstrapped together, at least one sees the other.
+fn claim_each(
+    authority: &Authority,
+    paths: &Paths,
+    consent: &Consent,
+    claimed: &mut Vec<(Source, Vec<u64>)>,
+) -> anyhow::Result<()> {
+    let ours = authority.directory();
+    let claim = authority.sign(Bootstrapped {
+        key: ours.signed.key_id(),
+    });
+    for (region, url) in ours.archive.iter().flat_map(Archive::stores) {
+        let mut keys = paths
+            .archive_credentials_files(authority.plan(), &region)
+            .into_iter();
+        let mut look = || {
+            let store = Store::new(url, &keys.find(|it| it.exists()).unwrap_or_default())?;
+            if storage::restore::has_run(&store, ours.group)? {
+                return Ok(None);
+            }
+            note::leave(&store, ours.group, &claim)?;
+            let source = Source {
+                url: url.clone(),
+                store,
+                credentials: None,
+            };
+            let rivals = rivals_in(&source, paths.dir(), ours)?;
+            claimed.push((source, rivals.clone()));
+            anyhow::Ok(Some(rivals))
+        };
+        match look() {
+            Ok(Some(rivals)) if rivals.is_empty() => {}
+            Ok(Some(rivals)) => consent.ask(&format!(
+                "{url} shows that another restore has run, as group {}. This one would lack its reports and revocations, and \
+                 would stop it from serving. Go on only if you have abandoned that group.",
+                text::list(rivals.iter().map(|it| format!("{it:016x}")))
+            ))?,
+            Ok(None) => bail!(
+                "{url} shows that this group has run before, so this folder is a copy from before its bootstrap. Nothing was \
+                 changed. If its disks are lost, stop these servers, and run `wrenfield restore --from` that store"
+            ),
+            Err(error) => consent.ask(&format!(
+                "{url} cannot be asked from here whether this group has run before: {error:#}. If it has, this would lose \
+                 its reports and undo its revocations."
+            ))?,
+        }
+    }
+    Ok(())
+}

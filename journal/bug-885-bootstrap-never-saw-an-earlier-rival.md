@@ -1,0 +1,13 @@
+# Bug 885: `bootstrap` never saw a rival that was restored first
+
+Status: fixed. Found by a tester of the ways back.
+
+One group was restored twice into one store, and both were bootstrapped in that order. Both served. The guard counted only groups whose key was no older than ours, and each restore dates its key by the clock.
+It also saw no rival until that had a backup (bug 757), and `up` skipped it.
+
+A rival is now any group of this root that has run in the store, unless the root has noted there that it was replaced.
+`bootstrap` leaves a signed note before it looks, so of two at once at least one sees the other. If the operator goes on, or gives `restore --abandon-later-group`, the rival gets the note `restored`, and stops serving.
+
+Two restores from disks into different stores still have no witness in common.
+
+The case is `histories/second_restore_is_bootstrapped_beside_the_first.py`.
