@@ -83,13 +83,28 @@ impl Workshops {
         self.of(session).iter().find(|it| it.key == key)
     }
 
-    /// The key that a session should have in place of `current`, once every undone replacement is taken back.
-    pub fn key_before_undone(&self, session: SessionId, current: Fingerprint) -> Fingerprint {
-        let undone = self.of(session).iter().rev().filter(|it| it.undone);
-        undone.fold(current, |key, it| match it.key == key {
-            true => it.previous,
-            false => key,
-        })
+    /// The key that a session should have in place of `current`, whose replacement is being undone. That passes over
+    /// the keys of earlier replacements that are undone, unless an admin had given them again.
+    pub fn key_before(&self, session: SessionId, current: Fingerprint) -> Option<Fingerprint> {
+        let mut later = self.find(session, current)?;
+        for earlier in self.of(session).iter().rev() {
+            if earlier.undone
+                && earlier.key == later.previous
+                && self.could_give(earlier, later.key_replacements.wrapping_sub(1))
+            {
+                later = earlier;
+            }
+        }
+        Some(later.previous)
+    }
+
+    /// Whether workshops alone explain that a session has the key of `record` at this `count` of replaced keys. Each
+    /// later replacement adds one to the count, and its undoing at most one more.
+    pub fn could_give(&self, record: &Replacement, count: u8) -> bool {
+        let since = |count: u8| count.wrapping_sub(record.key_replacements);
+        let all = self.of(record.session).iter();
+        let between = all.filter(|it| (1..=since(count)).contains(&since(it.key_replacements)));
+        usize::from(since(count)) <= 2 * between.count()
     }
 
     pub fn has_room_for(&self, count: usize, now: WallTime) -> bool {
@@ -147,12 +162,31 @@ mod tests {
             record(&mut workshops, VAN, previous, false);
         }
         record(&mut workshops, VAN, 2, true);
-        assert_eq!(workshops.key_before_undone(VAN, key(4)), key(4));
-
         record(&mut workshops, VAN, 3, true);
         // As a restore would, from an older backup.
         record(&mut workshops, VAN, 2, false);
-        assert_eq!(workshops.key_before_undone(VAN, key(4)), key(2));
+        assert_eq!(workshops.key_before(VAN, key(4)), Some(key(2)));
+    }
+
+    #[test]
+    fn undoing_a_replacement_stops_at_a_key_that_an_admin_gave_again() {
+        let key_before = |is_by_an_admin: bool| {
+            let mut workshops = Workshops::default();
+            record(&mut workshops, VAN, 1, true);
+            // Either way, two more changes lead back to key 2.
+            if !is_by_an_admin {
+                record(&mut workshops, VAN, 2, true);
+            }
+            workshops.record(&Replacement {
+                at: WallTime(9),
+                key_replacements: 4,
+                key: key(9),
+                previous: key(2),
+                ..workshops.all()[0].clone()
+            });
+            workshops.key_before(VAN, key(9))
+        };
+        assert_eq!([true, false].map(key_before), [Some(key(2)), Some(key(1))]);
     }
 
     #[test]

@@ -136,6 +136,7 @@ impl Leader {
             }
         }
         self.give_key(id, public_key, view);
+        self.set_apart_from_workshops(id, public_key, view);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use keys::WallTime;
 use types::{ListedReplacement, Replacement, TrackerKey, WorkshopRefusal, WorkshopRequest};
-use wire::Fingerprint;
+use wire::{Fingerprint, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
@@ -156,9 +156,8 @@ impl Leader {
             };
             self.restate_replacement(&undone, view);
             let session = self.session(id, view);
-            if let Some(current) = session.public_key
-                && let earlier = self.ledger.workshops.key_before_undone(id, current)
-                && earlier != current
+            if { session.public_key } == Some(undone.key)
+                && let Some(earlier) = self.ledger.workshops.key_before(id, undone.key)
             {
                 self.give_key(id, earlier, view);
                 if session.revoked {
@@ -167,6 +166,29 @@ impl Leader {
             }
         }
         Ok(self.records_of(keys))
+    }
+
+    /// An admin has given a key that a workshop once did. Only the count of replaced keys can tell a later undo so, and it
+    /// usually does already.
+    pub(super) fn set_apart_from_workshops(
+        &mut self,
+        id: SessionId,
+        key: Fingerprint,
+        view: &LeaderView<'_>,
+    ) {
+        for _ in 0..2 * self.ledger.workshops.of(id).len() {
+            let (count, workshops) = (
+                self.session(id, view).generation.key_replacements(),
+                &self.ledger.workshops,
+            );
+            if !workshops
+                .find(id, key)
+                .is_some_and(|it| workshops.could_give(it, count))
+            {
+                return;
+            }
+            self.give_key(id, key, view);
+        }
     }
 
     /// Puts `record` on record, if that is news.
