@@ -179,6 +179,7 @@ impl RollCall {
 }
 
 /// The note of a move, in either of its stores. The group may come back, so a later backup there outdates the note.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Move {
     /// The history that moved, and the archive's last epoch before that.
     at: (HistoryRank, u64),

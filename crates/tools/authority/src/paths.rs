@@ -282,6 +282,10 @@ impl Paths {
         self.authority().join("last-series.json")
     }
 
+    pub(crate) fn unnoted_moves(&self, group: u64) -> PathBuf {
+        self.authority().join(format!("left-{group:016x}.json"))
+    }
+
     pub(crate) fn restored_note(&self, group: u64) -> PathBuf {
         self.authority().join(format!("restored-{group:016x}"))
     }

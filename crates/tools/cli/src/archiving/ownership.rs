@@ -4,8 +4,9 @@ use std::thread;
 
 use anyhow::bail;
 use api::{ArchiveProbe, ProbeStep, Probed};
+use authority::{Paths, UnnotedMoves};
 use directory::{Archive, Layout, Region};
-use storage::ownership::ROLL_CALL_LASTS;
+use storage::ownership::{Move, ROLL_CALL_LASTS};
 
 use crate::{group::Group, text};
 
@@ -63,10 +64,11 @@ pub fn claim(group: &mut Group, region: &Region, url: &str) -> anyhow::Result<Cl
 /// So that no restore takes those stores' backups for the latest. One that is gone for good must not keep the group there.
 pub fn note_leaving(
     group: &mut Group,
+    paths: &Paths,
     present: Option<&Archive>,
     wanted: Option<&Archive>,
 ) -> anyhow::Result<()> {
-    let layout = group.latest_directory()?.layout;
+    let api::PublicDirectory { layout, signed, .. } = group.latest_directory()?;
     for (region, url) in present.into_iter().flat_map(Archive::stores) {
         let next = wanted.and_then(|it| it.url_in(&region));
         let probe = ArchiveProbe {
@@ -80,6 +82,13 @@ pub fn note_leaving(
             eprintln!(
                 "cannot note in {url} that the group has left it, so never restore from there: {why}"
             );
+            let note = Move::new(signed.history_rank(), present, next.map_or("", |it| it));
+            match UnnotedMoves::add(paths, url, note) {
+                Ok(()) => eprintln!(
+                    "the authority's folder has the note instead, so make a new copy of that"
+                ),
+                Err(why) => eprintln!("nor can the authority's folder take the note: {why}"),
+            }
         }
     }
     Ok(())

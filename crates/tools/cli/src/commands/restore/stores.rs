@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use archive::Store;
-use authority::OldAuthority;
+use authority::{OldAuthority, UnnotedMoves};
 use server::Backup;
 use storage::{
     backups,
@@ -102,6 +102,7 @@ pub(super) fn read_backups<'a>(
     sources: &'a [Source],
     group: u64,
     roots: &directory::Roots,
+    unnoted: &UnnotedMoves<Move>,
 ) -> anyhow::Result<BTreeMap<ShardId, (Backup, &'a Source)>> {
     let mut listed = Vec::new();
     // Twice, since a store may be away for a listing, and back when it is checked.
@@ -122,7 +123,7 @@ pub(super) fn read_backups<'a>(
         let backup = backups::read(&source.store, group, shard)?;
         Ok((backup.context("its backup has just been deleted")?, source))
     })?;
-    check_none_was_left(sources, group, roots, &found)?;
+    check_none_was_left(sources, group, roots, unnoted, &found)?;
     check_none_is_a_mere_copy(sources, group, roots, &found)?;
     sources.iter().try_for_each(|it| it.check_is_there(group))?;
     Ok(found)
@@ -133,16 +134,20 @@ fn check_none_was_left(
     sources: &[Source],
     group: u64,
     roots: &directory::Roots,
+    unnoted: &UnnotedMoves<Move>,
     found: &BTreeMap<ShardId, (Backup, &Source)>,
 ) -> anyhow::Result<()> {
     let backups = found.values().map(|(backup, _)| backup);
     let is_complete =
         !found.is_empty() && server::restore::roots_without_backup(backups).is_empty();
+    let mut notes = Vec::new();
     for Source { url, store, .. } in sources {
-        let Some(note) = Move::read(store, End::Left, group, roots).with_context(|| url.clone())?
-        else {
-            continue;
-        };
+        let stored = Move::read(store, End::Left, group, roots).with_context(|| url.clone())?;
+        notes.extend(stored.map(|it| (url, it, format!("{} there", End::Left.path(group)))));
+        let kept = unnoted.notes.get(url).cloned();
+        notes.extend(kept.map(|it| (url, it, unnoted.file.display().to_string())));
+    }
+    for (url, note, place) in notes {
         let taken = found.values().filter(|(_, source)| source.url == *url);
         let taken = Vec::from_iter(taken.map(|(backup, _)| backup));
         let next = sources.iter().find(|it| it.url == note.other);
@@ -168,8 +173,7 @@ fn check_none_was_left(
         let out_of_date = |went: &str| {
             format!(
                 "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
-                 {} there, and afterwards repeat every later revocation and erasure",
-                End::Left.path(group)
+                 {place}, and afterwards repeat every later revocation and erasure"
             )
         };
         match note.other.as_str() {

@@ -59,7 +59,8 @@ impl<'a> Survey<'a> {
     ) -> anyhow::Result<Self> {
         let disks = open_disks(args)?;
         let group = choose_group(args, old, sources, &disks)?;
-        let mut found = read_backups(sources, group, &old.roots())?;
+        let unnoted = authority::UnnotedMoves::read(&authority::Paths::new(old_dir), group)?;
+        let mut found = read_backups(sources, group, &old.roots(), &unnoted)?;
         let on_disks = Vec::from_iter(disks.iter().filter_map(|it| it.record.as_deref()));
         let records = (found.values().map(|(it, _)| &it.group)).chain(on_disks.iter().copied());
         let mut record = (records.max_by_key(|it| it.recency()).cloned()).with_context(|| {
