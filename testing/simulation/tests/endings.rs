@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use directory::{Archive, ServerId, SiteId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use server::{Answer, Query, Request, Summary};
 use wire::Fingerprint;
 use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World};
@@ -13,7 +15,11 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const OUTAGE: Duration = Duration::from_secs(60);
 
 fn backed_up() -> World {
-    let mut world = World::new(8, Shape::calm(5, 1, 4));
+    backed_up_from(8)
+}
+
+fn backed_up_from(seed: u64) -> World {
+    let mut world = World::new(seed, Shape::calm(5, 1, 4));
     world.run_until_whole(TIMEOUT);
     // Cursors from the lost entries are refused.
     world.is_reading = false;
@@ -147,4 +153,69 @@ fn endings_in_the_children_of_a_split_that_was_lost_are_repeated_in_their_parent
     heal(&mut world);
 
     assert_both_have_ended(&mut world);
+}
+
+/// Whether each of three vehicles should be revoked, and how many new keys it has had.
+type Model = [(bool, u8); 3];
+
+/// Gives at most one command for each vehicle, and may split a shard.
+fn end_some(world: &mut World, model: &mut Model, rng: &mut ChaCha8Rng, may_split: bool) {
+    for (vehicle, (revoked, keys)) in model.iter_mut().enumerate() {
+        let session = world.session_of(vehicle);
+        match rng.random_range(0..3) {
+            0 => {
+                *revoked = true;
+                world.inflict(Fault::Revoke(vehicle));
+            }
+            1 => {
+                (*revoked, *keys) = (false, *keys + 1);
+                let public_key = Fingerprint(rng.random());
+                world.command(Request::ReplaceKey {
+                    session,
+                    public_key,
+                });
+            }
+            _ => {}
+        }
+        if may_split && rng.random_bool(0.3) {
+            world.split(world.shard_of(vehicle));
+        }
+    }
+}
+
+#[test]
+fn the_last_ending_that_succeeded_stands_through_a_recovery_splits_restarts_and_a_restore() {
+    for seed in 0..12 {
+        let (mut world, mut model) = (backed_up_from(seed), Model::default());
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let check = |world: &mut World, model: Model, when| {
+            let seen = [0, 1, 2].map(|it| summary(world, it));
+            let seen = seen.map(|it| (it.revoked, it.key_replacements));
+            assert_eq!(seen, model, "seed {seed}, {when}");
+        };
+        end_some(&mut world, &mut model, rng, true);
+        world.run_until_commands_are_done();
+        world.run_until_whole(TIMEOUT);
+        lose_after(&mut world, |world| {
+            for _ in 0..2 {
+                end_some(world, &mut model, rng, false);
+                world.run_until_commands_are_done();
+            }
+        });
+        end_some(&mut world, &mut model, rng, true);
+        // At about the time when the store comes back.
+        let id = ServerId(rng.random_range(4..=8));
+        let after = OUTAGE / 2 + Duration::from_millis(rng.random_range(0..2500));
+        world.inflict_after(after, Fault::Kill(id));
+        world.inflict_after(after + OUTAGE / 10, Fault::Restart(id, OnDisk::Kept));
+        heal(&mut world);
+        check(&mut world, model, "after the recovery");
+
+        end_some(&mut world, &mut model, rng, true);
+        heal(&mut world);
+        let new = world.restore_from(world.backups());
+        world.start_new_group(new);
+        world.run_until_whole(TIMEOUT);
+        check(&mut world, model, "after the restore");
+    }
 }
