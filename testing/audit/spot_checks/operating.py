@@ -179,10 +179,11 @@ def a_restore_asks_first_and_needs_its_checkpoints():
     assert not os.path.exists(f"{old.root}/new/servers")
     sp.run([*command, "--yes"], capture_output=True, check=True)
     (note,) = glob.glob(f"{lake}/group-*/restored")
-    os.remove(note)  # It would stop the old group, and nothing else may.
+    os.rename(note, f"{old.root}/note")  # It would stop the old group, and nothing else may.
     assert old.send("van", ["more"], via=1, patience=WAIT_S)
     eventually("the old group reads on", lambda: old.count_reports("van", via=1) == 21)
     old.kill(*old.servers)
+    os.rename(f"{old.root}/note", note)
     old.dir, servers = f"{old.root}/new", sorted(map(int, os.listdir(f"{old.root}/new/servers")))
     shutil.rmtree(f"{old.dir}/servers/{servers[0]}/restored")
     for server in servers:

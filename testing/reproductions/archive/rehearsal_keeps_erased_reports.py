@@ -25,8 +25,9 @@ group.await_archived()
 time.sleep(4)
 
 rehearsal = Restored(group, store.url)
-del store.objects[f"group-{group.id}/restored"]  # That note would stop the running group.
 rehearsal.found()
+del store.objects[f"group-{group.id}/restored"]  # That note would stop the running group.
+group.await_health()
 folder = f"group-{rehearsal.id}"
 rehearsal.close()
 

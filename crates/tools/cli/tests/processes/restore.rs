@@ -92,9 +92,13 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     assert_mentions(&new.refuse(&restore), &["REPORTS UNTIL", "--yes"]);
     assert!(!new.paths.dir().exists());
     let store = archive::Store::new(url, &new.path("archive.env")).unwrap();
-    let note = storage::restore::note::path(old.api(1).directory().unwrap().group);
+    let note = format!(
+        "group-{:016x}/restored",
+        old.api(1).directory().unwrap().group
+    );
     let said = new.run(&format!("{restore} --yes"));
     // This would stop the old group.
+    let signed = store.read_whole(&note).unwrap();
     store.delete(&note).unwrap();
     println!("{said}");
     old.run(&format!("archive set {url} --after 1s"));
@@ -102,6 +106,7 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     wait_until("the old group to empty its archive", || {
         old.status()["archive"]["bytes"] == 0
     });
+    store.put(&note, &signed).unwrap();
     new.resume("--vehicles 0");
     new.wait_until_healthy();
 
