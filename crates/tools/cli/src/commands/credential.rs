@@ -199,7 +199,7 @@ impl Issue {
             "{holder} is in use; choose another name, or end its key and make a new one with --replace"
         );
         let in_use = earlier.as_ref().filter(|it| !it.revoked);
-        let limits = in_use.and_then(|it| it.limits.as_deref());
+        let limits = earlier.as_ref().and_then(|it| it.limits.as_deref());
         let reached = audience.as_mut().ok().filter(|it| it.directory.is_some());
         let scope = (self.limits).scope_for(
             &holder,

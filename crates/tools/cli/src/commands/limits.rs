@@ -34,12 +34,12 @@ pub struct LimitFlags {
     /// With --replace, leave out a limit that the old key had
     // It widens a credential under its own name. Off by default, since a key that was only being renewed would otherwise
     // come to see the whole fleet. Turn it on when that is meant. See journal/workshops-and-limits.md.
-    #[arg(long, requires = "replace")]
+    #[arg(long)]
     drop_limits: bool,
 }
 
 impl LimitFlags {
-    /// `earlier` are the limits of the key that this one replaces.
+    /// `earlier` are the limits of the name's last key, even if that has been revoked.
     pub fn scope_for(
         &self,
         holder: &Identity,
