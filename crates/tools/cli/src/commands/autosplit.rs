@@ -30,7 +30,7 @@ enum Switch {
 impl Autosplit {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let present = group.latest_directory()?.autosplit;
+        let present = group.current_directory()?.autosplit;
         let settings = directory::Autosplit {
             enabled: self.switch.map_or(present.enabled, |it| it == Switch::On),
             min_reports_per_s: self.min_reports_per_s.unwrap_or(present.min_reports_per_s),

@@ -28,7 +28,7 @@ pub struct Quota {
 impl Quota {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let present = group.latest_directory()?.quota;
+        let present = group.current_directory()?.quota;
         let quota = directory::Quota {
             reports_per_s: self.reports_per_s.unwrap_or(present.reports_per_s),
             bytes_per_s: self.bytes_per_s.unwrap_or(present.bytes_per_s),

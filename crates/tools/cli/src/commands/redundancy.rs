@@ -38,7 +38,7 @@ impl Redundancy {
             Some(scheme) => group
                 .finish(|server| server.set_redundancy(scheme))
                 .map(|()| scheme)?,
-            None => group.ask(api::Client::directory)?.redundancy,
+            None => group.current_directory()?.redundancy,
         };
         let (name, _) = NAMES
             .into_iter()

@@ -53,7 +53,7 @@ impl Retain {
         let mut group = self.target.connect(paths)?;
         let age_s = match self.age {
             None => group
-                .ask(api::Client::directory)?
+                .current_directory()?
                 .retention
                 .map(|retention| retention.age_s),
             Some(Age(age_s)) => {

@@ -133,6 +133,22 @@ impl Group {
         Ok(belief::latest(first, others))
     }
 
+    /// Likewise, for a setting that is shown as the group's. It fails if all that answer may have been left behind.
+    pub fn current_directory(&mut self) -> anyhow::Result<PublicDirectory> {
+        let first = self.ask(Client::directory)?;
+        let members = first.layout.in_service();
+        let others = self.directories(&members);
+        let answered = BTreeSet::from_iter(others.keys().copied());
+        let latest = belief::latest(first, others);
+        if belief::most(&latest.layout.control.holders, |id| answered.contains(id)) {
+            return Ok(latest);
+        }
+        let confirmed = self.confirmed_directory().map(|(_, directory)| directory);
+        confirmed.context(
+            "too few servers answer to tell what the group's settings are; see `wrenfield status`",
+        )
+    }
+
     /// The group's status as several of `members` see it. Any one of them may be empty, or cut off.
     pub fn statuses(&self, members: &BTreeMap<ServerId, Member>) -> Vec<api::GroupStatus> {
         let sample = (members.clone().into_iter()).choose_multiple(&mut rand::rng(), MAX_STATUSES);
