@@ -86,6 +86,7 @@ fn finalise(authority: &mut Authority, group: &mut Group) -> anyhow::Result<heal
     let finalisation = authority.sign(Finalisation {
         version: GroupVersion::CURRENT,
     });
+    eprintln!("finalising: from now on take no server back, even if this is interrupted");
     let unfinished =
         "the upgrade may have been finalised, so take no server back, and run this again";
     (group.finish(|server| server.finalise(&finalisation))).context(unfinished)?;
@@ -122,8 +123,33 @@ fn describe(upgrade: &health::Upgrade) -> String {
     let state = match upgrade.is_finalised() {
         true if steps.is_empty() => "which is this release's, and nothing is left to do",
         true => "so no server can go back to the previous release",
+        // A finalisation that was interrupted may have reached only one of those.
+        false if !upgrade.silent.is_empty() => {
+            "as far as the servers that answer know. If `wrenfield upgrade --finalise` has been begun, take no server back"
+        }
         false => "so any server can still run the previous release",
     };
     let steps = String::from_iter(steps.iter().map(|step| format!("\n* {step}")));
     format!("the group is on {version}, {state}{steps}")
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn no_way_back_is_promised_while_a_server_is_silent() {
+        let upgrade = health::Upgrade::among(
+            [ServerId(1)].into_iter(),
+            &Default::default(),
+            GroupVersion::PREVIOUS,
+        );
+        let said = describe(&upgrade);
+        assert!(
+            said.contains("take no server back") && !said.contains("can still run"),
+            "{said}"
+        );
+    }
 }
