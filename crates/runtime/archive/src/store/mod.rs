@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{FutureExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future};
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
@@ -396,8 +396,12 @@ impl Store {
         // Outside a runtime, the library would walk a folder on the caller's thread, where no timeout can end it.
         let store = self.objects()?;
         let entered = self.runtime().map(runtime::Runtime::enter);
-        let (mut objects, mut listed) = (store.list(Some(&folder.into())), Vec::new());
+        let (objects, mut listed) = (store.list(Some(&folder.into())), Vec::new());
         drop(entered);
+        // A file whose name is no valid key is not ours, and must not hide those that are.
+        let mut objects = objects.filter(|it| {
+            future::ready(!matches!(it, Err(object_store::Error::InvalidPath { .. })))
+        });
         while let Some(object) = self.wait_for(TRANSFER_TIMEOUT, objects.try_next())? {
             let name = object
                 .location
@@ -405,6 +409,10 @@ impl Store {
                 .strip_prefix(folder)
                 .unwrap_or_default()
                 .trim_start_matches('/');
+            // Many programs write an empty object, `FOLDER/`, to stand for the folder itself.
+            if name.is_empty() {
+                continue;
+            }
             listed.push(Listed {
                 name: name.into(),
                 bytes: object.size,

@@ -56,7 +56,8 @@ pub fn note(
 
 /// Whether any of the shard's objects may have been copied to the group `to`.
 pub fn have_begun(store: &Store, to: u64, shard: ShardId) -> Result<bool, Error> {
-    Ok(!store.list(&notes(to, shard))?.is_empty())
+    let noted = store.list(&notes(to, shard))?;
+    Ok(noted.iter().any(|it| parse(&it.name).is_some()))
 }
 
 /// What an operator must do about copies before the shard's purge can be finished.

@@ -94,11 +94,16 @@ fn folder(directory: &Directory, shard: ShardId) -> String {
     format!("group-{:016x}/footprints/{shard}", directory.group)
 }
 
+/// Whatever else is in the folder is not ours to read, or to delete.
+fn is_a_name(name: &str) -> bool {
+    u64::from_str_radix(name, 16).is_ok_and(|it| format!("{it:016x}") == name)
+}
+
 impl Folder {
     pub fn read(store: &Store, directory: &Directory, shard: ShardId) -> Result<Self, Error> {
         let folder = folder(directory, shard);
         let read = || {
-            let names = store.names(&folder)?.into_iter();
+            let names = store.names(&folder)?.into_iter().filter(|it| is_a_name(it));
             let found = names.map(|name| Found::read(store, directory, format!("{folder}/{name}")));
             found.collect::<Result<_, _>>().map(Self)
         };
