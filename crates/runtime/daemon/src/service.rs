@@ -334,8 +334,10 @@ impl<'p> Service<'p> {
             );
         }
         if let Some(directory) = directory.take() {
-            self.mesh
-                .set_members(Members::new(&directory.layout, &self.access.revoked), now);
+            self.mesh.set_members(
+                Members::new(&directory.layout, &directory.signed.credentials),
+                now,
+            );
             self.mesh.set_version(directory.group_version());
             self.storage.set_directory(directory);
         }

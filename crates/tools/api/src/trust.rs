@@ -25,7 +25,7 @@ pub struct Holder {
     /// What it is held to, beyond its role.
     pub scope: Scope,
     /// The `serial` of the root's record of this key. A provisioner's word for it is not taken.
-    serial: Option<u32>,
+    pub serial: Option<u32>,
     /// The root that certified it, and the provisioner through which it did, if any.
     issuers: Vec<Identity>,
 }
@@ -129,11 +129,15 @@ impl Revoked {
                 Ended::Except(key) => holder.key != key,
                 Ended::Before(first) => holder.serial.is_none_or(|serial| serial < first),
             });
-        has_ended
-            || holder
-                .issuers
-                .iter()
-                .any(|issuer| self.0.get(issuer) == Some(&Ended::All))
+        has_ended || self.refuses_an_issuer_of(holder)
+    }
+
+    /// Whether a certificate through which the holder's was issued has ended.
+    pub fn refuses_an_issuer_of(&self, holder: &Holder) -> bool {
+        holder
+            .issuers
+            .iter()
+            .any(|issuer| self.0.get(issuer) == Some(&Ended::All))
     }
 }
 

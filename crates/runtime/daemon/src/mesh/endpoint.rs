@@ -39,15 +39,20 @@ pub struct Members {
     pub removed: BTreeSet<ServerId>,
     /// Only what can bar a server, so that any change is a reason to look at every connection again.
     pub revoked: Revoked,
+    /// Of each server's record in the list of credentials.
+    pub serials: BTreeMap<Identity, u32>,
 }
 
 impl Members {
-    pub fn new(layout: &Layout, revoked: &Revoked) -> Self {
+    pub fn new(layout: &Layout, credentials: &directory::CredentialList) -> Self {
         let addresses = layout
             .servers()
             .map(|(id, member)| (id, member.addresses.peers.clone()))
             .collect();
-        let mut revoked = revoked.clone();
+        let records = credentials
+            .in_force()
+            .filter(|it| matches!(it.holder, Identity::Server(_)));
+        let mut revoked = Revoked::from(credentials);
         revoked.0.retain(|name, ended| {
             matches!(
                 (name, ended),
@@ -59,6 +64,16 @@ impl Members {
             addresses,
             removed: layout.removed.clone(),
             revoked,
+            serials: records.map(|it| (it.holder.clone(), it.serial)).collect(),
+        }
+    }
+
+    /// A certificate that the root issued after our record counts, since only a peer can bring us the later record.
+    fn refuse(&self, holder: &Holder) -> bool {
+        let serial = self.serials.get(&holder.identity).copied();
+        match serial.is_some() && holder.serial > serial {
+            true => self.revoked.refuses_an_issuer_of(holder),
+            false => self.revoked.refuses(holder),
         }
     }
 }
@@ -104,10 +119,7 @@ impl Endpoint {
     /// For a process that has yet to serve, and knows only the directory on its disk.
     pub fn set_members_unless_known(&self, saved: &Directory) {
         if self.members().addresses.is_empty() {
-            self.set_members(Members::new(
-                &saved.layout,
-                &Revoked::from(&saved.signed.credentials),
-            ));
+            self.set_members(Members::new(&saved.layout, &saved.signed.credentials));
         }
     }
 
@@ -160,9 +172,7 @@ impl Endpoint {
             return refuse("it holds this server's own certificate");
         }
         let members = self.members();
-        if members.removed.contains(&id)
-            || members.revoked.refuses(&holder)
-            || self.revoked.refuses(&holder)
+        if members.removed.contains(&id) || members.refuse(&holder) || self.revoked.refuses(&holder)
         {
             return refuse("it has been removed, or its certificate revoked");
         }

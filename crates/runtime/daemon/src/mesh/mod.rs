@@ -128,7 +128,8 @@ impl Mesh {
 
     pub fn set_members(&mut self, members: Members, now: Duration) {
         // A copy does not remember its peer's certificate, but it takes up where it left off.
-        let is_revoking = members.revoked != self.endpoint.members().revoked;
+        let before = self.endpoint.members();
+        let is_revoking = members.revoked != before.revoked || members.serials != before.serials;
         self.copies
             .cut(|peer| is_revoking || !members.addresses.contains_key(&peer));
         for &id in &members.removed {
