@@ -42,6 +42,7 @@ paths:
         broken off, never ended cleanly, if a shard fails part of the way through. HTTP/1.0 cannot show that, and gets 505.
       parameters:
         - { name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }
+        - { name: without_given_up, in: query, description: "Leave out the shards that an unsafe recovery has given up. Their pages are refused.", schema: { type: boolean, default: false } }
         - { name: latest, in: query, description: "Give each vehicle's latest report.", schema: { type: boolean, default: false } }
       responses:
         "200":

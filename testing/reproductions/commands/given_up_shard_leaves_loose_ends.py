@@ -49,6 +49,17 @@ if "archive" in sys.argv:
 listed = group.run("vehicles")
 if "van" not in listed.stdout or "all are listed but" not in listed.stderr:
     verdict(True, f"`vehicles` said: {listed.stderr}")
+rest = group.run("vehicles", "--without-given-up")
+as_stream = {"Accept": "application/x-ndjson"}
+status, lines = call(group, 6, "admin", "GET", "/v1/vehicles?without_given_up=true", headers=as_stream)
+if (
+    "--without-given-up" not in listed.stderr
+    or rest.returncode
+    or "van" not in rest.stdout
+    or status != 200
+    or "van" not in str(lines)
+):
+    verdict(True, f"the rest cannot be listed: {rest.stderr} {status} {lines}")
 assert "given up" in group.run("query", "in-no-list").stderr
 group.must("recover")
 group.must("root", "roll", f"{group.dir}/successor/root-1.key")

@@ -16,6 +16,9 @@ pub struct VehiclesQuery {
     /// Whether to give each vehicle's latest report.
     #[serde(default)]
     pub latest: bool,
+    /// Leaves out the shards that have been given up, whose pages are refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_given_up: bool,
 }
 
 /// A cursor as JSON has it: one string, which readers need not look inside.

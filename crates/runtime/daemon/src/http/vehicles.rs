@@ -8,6 +8,7 @@ use axum::{
     http::{HeaderMap, Version, header::CONTENT_TYPE},
     response::IntoResponse,
 };
+use directory::LogId;
 use futures_util::{StreamExt, stream, stream::FuturesUnordered};
 use server::Query;
 
@@ -23,14 +24,18 @@ const MAX_PAGES_AWAITED: usize = 16;
 
 pub async fn list(
     Extension(caller): Api,
-    Parameters(VehiclesQuery { cursor, latest }): Parameters<VehiclesQuery>,
+    Parameters(VehiclesQuery {
+        cursor,
+        latest,
+        without_given_up,
+    }): Parameters<VehiclesQuery>,
     version: Version,
     headers: HeaderMap,
 ) -> Reply {
     let is_stream = wants_a_stream(version, &headers)?;
     let first = match cursor {
         Some(cursor) => page(caller.clone(), cursor, latest, 0).await?,
-        None => first_page(&caller).await?,
+        None => first_page(&caller, without_given_up).await?,
     };
     if !is_stream {
         return Ok(Json(first).into_response());
@@ -57,8 +62,10 @@ pub async fn list(
     Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
 }
 
-async fn first_page(caller: &Caller) -> Result<VehiclePage, Failure> {
-    let shards = routing::open_shards(caller).await?.into_iter();
+async fn first_page(caller: &Caller, without_given_up: bool) -> Result<VehiclePage, Failure> {
+    let (shards, directory) = (routing::open_shards(caller).await?, caller.directory()?);
+    let is_left_out = |it| without_given_up && directory.layout.has_given_up(LogId::Shard(it));
+    let shards = shards.into_iter().filter(|it| !is_left_out(*it));
     Ok(VehiclePage {
         vehicles: Vec::new(),
         next: shards.map(|it| VehicleCursorText(it.into())).collect(),

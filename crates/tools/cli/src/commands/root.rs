@@ -422,6 +422,7 @@ impl Retire {
                 server.vehicles(VehiclesQuery {
                     cursor,
                     latest: false,
+                    ..Default::default()
                 })
             })?;
             // A shard that has been given up lets no vehicle in.

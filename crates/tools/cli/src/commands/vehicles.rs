@@ -49,6 +49,11 @@ pub struct Vehicles {
     // it on when `status` tells of alarms. See journal/vehicles-raise-alarms.md.
     #[arg(long)]
     flagged: bool,
+    /// Succeed without the shards that an unsafe recovery has given up
+    // It lets scripts list what is left of the fleet. Off by default, since nobody knows which vehicles the list then lacks.
+    // Turn it on once those have been enrolled again. See journal/bug-812-a-given-up-shard-failed-every-list.md.
+    #[arg(long)]
+    without_given_up: bool,
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
     /// {seq, received_ms, made_ms (if earlier), payload (base64)}, or `missing`: expired, erased, lost or unavailable.
     /// --newest adds `newest` as well. A flagged vehicle
@@ -110,8 +115,8 @@ impl Vehicles {
             count(unavailable, "vehicle")
         );
         anyhow::ensure!(
-            given_up.is_empty(),
-            "all are listed but the vehicles of {}, which an unsafe recovery has given up",
+            given_up.is_empty() || self.without_given_up,
+            "all are listed but the vehicles of {}, which an unsafe recovery has given up; once they are enrolled again, give --without-given-up",
             crate::text::logs(&given_up)
         );
         Ok(())
@@ -131,6 +136,7 @@ impl Vehicles {
             let query = VehiclesQuery {
                 cursor: Some(cursor),
                 latest: self.latest || self.newest,
+                ..Default::default()
             };
             let fetch = |server: &api::Client| server.patient().vehicles(query);
             // Asking the group costs a second call, to check on the server first.

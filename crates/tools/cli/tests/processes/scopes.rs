@@ -182,6 +182,7 @@ fn a_reader_that_is_held_to_a_region_sees_no_other() {
         (client.vehicles(VehiclesQuery {
             cursor,
             latest: true,
+            ..Default::default()
         }))
         .map(drop),
     ] {
