@@ -361,6 +361,28 @@ tests:
       - *first_report
     promql_expr_test: [*quiet, *pending]
 
+  - name: two rekeys that shards have committed in different orders
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *applied_1
+      - *applied_2
+      - &last_of_1 { series: 'wrenfield_shard_last_rekey{instance="a", log="1"}', values: 4000000007x40 }
+      - &last_of_2 { series: 'wrenfield_shard_last_rekey{instance="a", log="2"}', values: 8x40 }
+      - &first_in_1 { series: 'wrenfield_shard_recent_rekey{instance="a", log="1", id="8"}', values: 1x40 }
+      - &first_in_2 { series: 'wrenfield_shard_recent_rekey{instance="a", log="2", id="8"}', values: 1x40 }
+      - &second_in_1 { series: 'wrenfield_shard_recent_rekey{instance="a", log="1", id="4000000007"}', values: 1x40 }
+      - { series: 'wrenfield_shard_recent_rekey{instance="a", log="2", id="4000000007"}', values: 1x40 }
+    promql_expr_test: [{ expr: *firing, eval_time: 30m, exp_samples: [] }]
+
+  - name: unless a shard has missed one of them
+    interval: 1m
+    input_series:
+      [*shards, *acknowledging, *control, *applied_1, *applied_2, *last_of_1, *last_of_2, *first_in_1, *first_in_2, *second_in_1]
+    promql_expr_test: [*pending]
+
   - name: a closed shard all of whose replicas are dead, beside one that works
     interval: 15s
     input_series:

@@ -140,9 +140,14 @@ groups:
       # One that has had no rekey has missed one only if it was taking reports by then, unlike that of a new site.
       - record: log:wrenfield_shard_last_rekey:latest
         expr: wrenfield_shard_last_rekey and topk by (log) (1, wrenfield_log_applied)
+      # Rekeys that are run at once may commit in different orders, so each shard need only have had the others' last.
       - alert: WrenfieldRekeyPending
         expr: |
           count(count_values("id", log:wrenfield_shard_last_rekey:latest > 0)) > 1
+            unless min(
+              count by (id) (max by (log, id) (wrenfield_shard_recent_rekey) and on (log) log:wrenfield_shard_last_rekey:latest)
+              and count_values("id", log:wrenfield_shard_last_rekey:latest > 0)
+            ) >= count(log:wrenfield_shard_last_rekey:latest > 0)
           or min(wrenfield_shard_keys_since_seconds and log:wrenfield_shard_last_rekey:latest == 0)
             < min(wrenfield_shard_keys_since_seconds and log:wrenfield_shard_last_rekey:latest > 0)
           or min(max by (log) (wrenfield_shard_key_series)) < max(wrenfield_key_series)

@@ -131,7 +131,8 @@ pub struct ServerStatus {
     pub wall_clock: WallTime,
     /// The group time at which it was read.
     pub time: Option<GroupTime>,
-    /// `None` until it has been measured. The free space allows for the flushes that are yet to come.
+    /// `None` until it has been measured. The free space allows for the flushes that are yet to come, and gives the level
+    /// by which shards go.
     pub disk: Option<DiskUsage>,
     /// Of the open shards that it leads.
     pub loads: Vec<(ShardId, LoadSample)>,
@@ -158,6 +159,9 @@ pub struct LogStatus {
     pub inherited_until: Option<(GroupTime, keys::WallTime)>,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
+    /// The ids of the last few, since shards may apply them in different orders. Only the metrics give these.
+    #[serde(skip)]
+    pub recent_rekeys: Vec<u64>,
     /// When it committed that or, if it has had none, its first report.
     pub keys_since: Option<GroupTime>,
     /// It refuses new reports, because fewer than three of its live voters have room for them.

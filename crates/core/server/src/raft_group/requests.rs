@@ -94,6 +94,7 @@ impl RaftGroup {
             reports_end: Default::default(),
             inherited_until: None,
             last_rekey: None,
+            recent_rekeys: Vec::new(),
             keys_since: None,
             out_of_space: false,
             archive: Default::default(),

@@ -35,6 +35,9 @@ pub(crate) fn list_lost_ends(logs: &mut BTreeMap<LogId, LogStatus>) {
     }
 }
 
+/// More than are ever run at once.
+const RECENT_REKEYS: usize = 8;
+
 impl Shard {
     pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
         let ledger = &self.state.ledger;
@@ -63,6 +66,8 @@ impl Shard {
         status.reports_end = dated(end);
         status.inherited_until = is_kept.then_some(dated(inherited));
         status.last_rekey = ledger.rekeys.back().copied();
+        status.recent_rekeys =
+            Vec::from_iter(ledger.rekeys.iter().rev().take(RECENT_REKEYS).copied());
         status.keys_since = ledger.keys_since;
         let view = history_view(&self.state, &self.memtable, replica, cx);
         let archive = self.history.archive_progress(&view);

@@ -1,6 +1,7 @@
 //! The metrics of a server's logs, its disk and its archive.
 
 use directory::LogId;
+use prometheus::{GaugeVec, Opts};
 use server::LogStatus;
 
 use super::page::{Page, label};
@@ -124,6 +125,18 @@ impl Page {
             "32 bits of the id of the last forced rekey that it committed, or 0.",
             |it| it.epoch.map(|_| (it.last_rekey.unwrap_or(0) as u32).into()),
         );
+        let help = "1 for each of its last few forced rekeys, by the same 32 bits.";
+        let recent = self.add(GaugeVec::new(
+            Opts::new("shard_recent_rekey", help),
+            &["log", "id"],
+        ));
+        for (log, status) in logs.iter().filter(|(_, it)| it.epoch.is_some()) {
+            for &id in &status.recent_rekeys {
+                recent
+                    .with_label_values(&[&label(*log), &(id as u32).to_string()])
+                    .set(1.0);
+            }
+        }
     }
 
     pub fn disk(&self, storage: &storage::StorageStatus) {
