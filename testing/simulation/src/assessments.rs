@@ -122,12 +122,19 @@ impl World {
     }
 
     /// An assessment that was never `healthy` would be true, and useless.
+    ///
+    /// Logs that must leave a zone may all have to move through one server in turn. So `limit` begins again with each.
     pub fn run_until_called_healthy(&mut self, limit: Duration) {
         let began = self.now();
-        self.run_until(limit, |World { assessments, .. }| {
-            (assessments.healthy_at < Some(began))
-                .then(|| format!("status still says {:?}", assessments.last))
-        });
+        let is_healthy = |world: &World| world.assessments.healthy_at >= Some(began);
+        let queued = |world: &World| world.directory().layout.logs_too_much_in_one_zone().len();
+        while !is_healthy(self) {
+            let before = queued(self);
+            self.run_until(limit, |world| {
+                let has_progressed = is_healthy(world) || before > 0 && queued(world) < before;
+                (!has_progressed).then(|| format!("status still says {:?}", world.assessments.last))
+            });
+        }
     }
 
     pub(crate) fn excuse_assessments(&mut self, fault: &Fault) {

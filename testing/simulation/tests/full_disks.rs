@@ -399,3 +399,47 @@ fn disks_that_five_copies_have_filled_go_back_to_coded() {
         finish(world);
     }
 }
+
+#[test]
+fn a_full_disk_that_has_missed_more_than_fits_stops_no_shard_after_a_blackout() {
+    for seed in 1..=3 {
+        let (mut world, full) = (flushing_at(1 << 20, seed, 5, []), ServerId(5));
+        make_full(&mut world, full);
+        let used = world.used_bytes(ServerId(1));
+        run_until(&mut world, |world| {
+            (world.used_bytes(ServerId(1)) < used + 8 * RESERVE_BYTES)
+                .then_some("it has missed little")
+        });
+
+        for id in world.servers() {
+            world.inflict(Fault::CutPower(id));
+            world.inflict_after(seconds(1), Fault::Restart(id, OnDisk::Kept));
+        }
+        world.run_for(seconds(10));
+        world.run_until_acked(seconds(20));
+
+        world.inflict(Fault::ResizeDisk(full, None));
+        finish(world);
+    }
+}
+
+#[test]
+fn it_is_not_safe_to_stop_a_server_beside_two_disks_that_shards_still_hold_to_be_low() {
+    let mut world = with_small_disks(1, 5, []);
+    world.is_reporting = false;
+    for free_bytes in [3 * RESERVE_BYTES, 43 * RESERVE_BYTES / 10] {
+        for id in [4, 5] {
+            leave_free(&mut world, ServerId(id), free_bytes);
+        }
+        run_for(&mut world, seconds(5));
+    }
+
+    let Ok(server::Answer::Status(status)) = world.answer_to(Request::Status) else {
+        panic!("there is no status")
+    };
+    let going = [ServerId(3)].into();
+    assert_ne!(
+        health::objections(&status, &going, health::Removal::Stop, 0),
+        []
+    );
+}

@@ -152,3 +152,24 @@ fn an_upgraded_group_moves_nothing_until_it_is_finalised_and_then_survives_three
     world.run_until_spread_over(&neighbours, 5 * MINUTE);
     assert_survives(world, &neighbours[2], Outage::PowerCut);
 }
+
+#[test]
+fn a_group_is_not_healthy_while_a_move_that_would_end_a_zones_majority_awaits_its_turn() {
+    let mut world = running(0, &[], Spread::Nearest);
+    let Ok(server::Answer::Status(mut status)) = world.answer_to(Request::Status) else {
+        panic!("there is no status")
+    };
+    let mut awaits_a_move = |zones: &[&str]| {
+        for (site, zone) in status.layout.sites.values_mut().zip(zones) {
+            site.zone = zone.parse().ok();
+        }
+        let doubts = health::Assessment::of(&status, &Default::default()).doubts;
+        doubts.iter().any(|it| it.reason == health::Reason::Moving)
+    };
+
+    assert!(awaits_a_move(ZONES));
+    assert!(
+        !awaits_a_move(&[["w"; 5], ["e"; 5]].concat()),
+        "no move helps with two zones"
+    );
+}

@@ -57,6 +57,11 @@ impl<'a> SiteMap<'a> {
         self.entry(site).servers
     }
 
+    /// Named by its first site.
+    pub fn zone_of(&self, site: SiteId) -> SiteId {
+        self.entry(site).zone
+    }
+
     pub fn share_a_zone(&self, a: SiteId, b: SiteId) -> bool {
         self.entry(a).zone == self.entry(b).zone
     }

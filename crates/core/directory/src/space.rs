@@ -95,6 +95,17 @@ impl DiskSpace {
             .max(previous.min(self.after(halves * self.reserve_bytes() / 2).level()))
     }
 
+    /// With no more room than a disk at `level` has, so that whoever judges it agrees with [`Self::level_after`].
+    #[must_use]
+    pub fn held_at(self, level: DiskLevel) -> Self {
+        let limit = match level {
+            DiskLevel::Ample => return self,
+            DiskLevel::Low => 4 * self.reserve_bytes(),
+            DiskLevel::Full => 2 * self.reserve_bytes(),
+        };
+        self.after((self.free_bytes + 1).saturating_sub(limit))
+    }
+
     /// Whether the server must stop, so that it seldom learns of a full disk from a failed write.
     pub fn is_exhausted(self) -> bool {
         self.free_bytes < self.reserve_bytes()

@@ -103,6 +103,8 @@ pub enum Reason {
     Slow,
     RefusesQueries,
     CannotUseArchive,
+    /// It has no connection to some peer that is up, so it may fail vehicles whose routes move to it.
+    Unconnected,
     /// Fewer than five voters are live, recovered and caught up.
     VotersLagging,
     /// Some region has no five servers on which its logs could be repaired.

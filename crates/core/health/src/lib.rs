@@ -60,6 +60,8 @@ pub struct Outside {
     pub date_skew_ms: Option<i64>,
     /// The servers that routes lead to, if the group has a router of its own.
     pub routed: Option<BTreeSet<ServerId>>,
+    /// To how many peers each server is connected, if it was asked.
+    pub connections: std::collections::BTreeMap<ServerId, u64>,
 }
 
 impl Assessment {
@@ -74,6 +76,17 @@ impl Assessment {
                 &status.servers,
             ));
         }
+        // Each server takes part in one move at a time, so a log may be waiting for its turn.
+        for log in status.layout.logs_too_much_in_one_zone() {
+            let (claim, subject) = (Claim::Service, Subject::Log(log));
+            if !doubts
+                .iter()
+                .any(|it| (it.claim, it.subject) == (claim, subject))
+            {
+                doubts.push(Doubt::new(claim, subject, Reason::Moving));
+            }
+        }
+        doubts.extend(servers::judge_connections(status, &outside.connections));
         let knows_of_all = outside.has_asked_each_server || has_heard_from_control(status);
         for (id, _) in status.layout.servers() {
             let doubt = |claim, reason| Doubt::new(claim, Subject::Server(id), reason);

@@ -1,6 +1,6 @@
 //! What can be claimed of one server, by what it has lately said of itself.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use directory::ServerId;
 use types::{GroupStatus, Health, ServerStatus};
@@ -13,6 +13,32 @@ const MIN_ROOM: Duration = Duration::from_secs(2 * 60);
 const MAX_SHEDDING_MS: u64 = 3_000;
 /// Longer, since a reader that is refused loses only time, and a batch job may well ask in bursts.
 const MAX_SHEDDING_QUERIES_MS: u64 = 10_000;
+
+/// A server that starts dials one idle peer each half second. This is twice that, with some seconds to spare.
+fn ms_to_connect(servers: usize) -> u64 {
+    5_000 + 1_000 * servers as u64
+}
+
+/// Each server that has had the time must be connected to every other that has.
+pub(crate) fn judge_connections(
+    status: &GroupStatus,
+    connections: &BTreeMap<ServerId, u64>,
+) -> Vec<Doubt> {
+    let needed_ms = ms_to_connect(status.layout.servers().count());
+    let has_had_time = |id| {
+        status
+            .servers
+            .get(id)
+            .is_some_and(|it| it.uptime_ms > needed_ms)
+    };
+    let settled = Vec::from_iter(connections.iter().filter(|(id, _)| has_had_time(*id)));
+    let short = settled
+        .iter()
+        .filter(|(_, peers)| **peers < settled.len() as u64 - 1);
+    short
+        .map(|(id, _)| Doubt::new(Claim::Service, Subject::Server(**id), Reason::Unconnected))
+        .collect()
+}
 
 /// `clock_skew_ms` is how far its wall clock is ahead of the dates that reports are given.
 pub fn judge_server(id: ServerId, server: &ServerStatus, clock_skew_ms: Option<i64>) -> Vec<Doubt> {

@@ -8,6 +8,7 @@ use crate::{Counters, overload::Shedder};
 pub(crate) struct Load {
     pub counters: Counters,
     pub shedder: Shedder,
+    pub refusals: crate::overload::Refusals,
     /// By all of this process's replicas.
     pub reports_applied: u64,
     /// By all its shards' replicas: how far the log that they share has moved on.

@@ -16,6 +16,8 @@ const MOST_LISTED: usize = 10;
 /// The losses that would stop some log, the worst first, if every other server were well.
 #[derive(Default, Serialize)]
 pub struct Losses {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    one_site: Vec<Loss>,
     two_sites: Vec<Loss>,
     three_neighbours: Vec<Loss>,
     /// `None` if no site names one.
@@ -47,6 +49,7 @@ impl Losses {
         };
         let has_zones = layout.sites.values().any(|it| it.zone.is_some());
         Self {
+            one_site: worst_first(survival.one_site, |it| names([it].into())),
             two_sites: worst_first(survival.two_sites, names),
             three_neighbours: worst_first(survival.three_neighbours, names),
             zones: has_zones.then(|| worst_first(survival.zones, |it| vec![it.to_string()])),
@@ -70,15 +73,22 @@ impl Losses {
             ("any zone", "a zone", self.zones.as_ref()),
         ];
         let (mut survived, mut fatal) = (Vec::new(), Vec::new());
-        if !self.two_sites.is_empty() {
+        if let Some(worst) = self.one_site.first() {
+            fatal.push(format!("one site such as {}", worst.names()));
+        } else if !self.two_sites.is_empty() {
             survived.push("any one site");
         }
         for (any, some, losses) in kinds {
             match losses.map(|it| it.first()) {
+                // Whatever includes that site is fatal too.
+                Some(None) if !self.one_site.is_empty() => {}
                 Some(None) => survived.push(any),
                 Some(Some(worst)) => fatal.push(format!("{some} such as {}", worst.names())),
                 None => {}
             }
+        }
+        if survived.is_empty() {
+            survived.push("no site for certain");
         }
         let mut summary = format!("the loss of {}", survived.join(", or of "));
         if !fatal.is_empty() {
@@ -96,6 +106,7 @@ impl Losses {
         let zones = self.zones.as_deref().unwrap_or_default();
         for (kind, losses) in [
             ("zone", zones),
+            ("site", &self.one_site),
             ("sites", &self.two_sites),
             ("sites", &self.three_neighbours),
         ] {

@@ -261,3 +261,13 @@ fn a_bad_name_or_an_unknown_site_changes_nothing() {
     );
     assert_eq!(layout, found(&[1; 5]).unwrap());
 }
+
+#[test]
+fn a_holder_that_has_been_removed_is_no_survivor() {
+    let mut layout = found_on((1..=3).map(site), 2, Spread::default());
+    assert!(layout.survival().one_site.is_empty());
+
+    layout.removed.insert(layout.control.target[0]);
+
+    assert!(!layout.survival().one_site.is_empty());
+}

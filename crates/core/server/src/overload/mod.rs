@@ -8,6 +8,7 @@ mod delay;
 mod gate;
 mod query_gate;
 mod queue;
+mod refusals;
 mod shedder;
 mod waitlist;
 
@@ -16,6 +17,7 @@ pub use delay::QueueDelay;
 pub(crate) use gate::{Gate, Terms};
 pub(crate) use query_gate::{Pass, QueryGate};
 pub use queue::Queue;
+pub(crate) use refusals::Refusals;
 pub(crate) use shedder::Shedder;
 pub use types::RetryBudget;
 pub(crate) use waitlist::Waitlist;

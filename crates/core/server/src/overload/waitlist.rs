@@ -19,7 +19,7 @@ const FEWEST_TO_GO_BY: u32 = 10;
 /// So many are asked back for each that is admitted, so that room which appears is found.
 const RETURNS_FOR_EACH: u32 = 2;
 /// By then a vehicle that was refused has come back, with its jitter and any backoff of its own.
-const RETURNS_WITHIN: Duration = Duration::from_secs(2);
+pub(super) const RETURNS_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Waitlist {

@@ -107,17 +107,40 @@ impl Server {
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
             shedding_queries_ms: self.requests.has_shed_queries_for(self.cx.now).as_millis() as u64,
-            shedding_ms: (self.load.shedder.waitlist.has_stood_for(self.cx.now))
-                .max(self.ingress.has_refused_for(self.cx.now))
+            shedding_ms: self
+                .has_shed_for()
+                .max(self.load.refusals.have_lasted(self.cx.now))
                 .as_millis() as u64,
             saved_series: self.saved_series,
             saved_group_version: self.saved_group_version,
             fetching: fetching.collect(),
             wall_clock,
             time: self.time(),
-            disk: self.disk.clone(),
+            disk: self.disk.clone().map(|usage| directory::DiskUsage {
+                space: usage.space.held_at(self.cx.disk_levels.of(self.cx.me)),
+                ..usage
+            }),
             loads: self.shards().filter_map(|it| it.load(&self.cx)).collect(),
         }
+    }
+
+    /// The longest that any one of its gates has been refusing vehicles.
+    fn has_shed_for(&self) -> Duration {
+        let now = self.cx.now;
+        (self.load.shedder.waitlist.has_stood_for(now)).max(self.ingress.has_refused_for(now))
+    }
+
+    pub(super) fn note_refusals(&mut self) {
+        let count = self
+            .load
+            .counters
+            .dropped
+            .get(&crate::Dropped::Busy)
+            .copied();
+        let is_shedding = !self.has_shed_for().is_zero();
+        self.load
+            .refusals
+            .note(count.unwrap_or(0), is_shedding, self.cx.now);
     }
 
     /// `None` until the first turn has ended.

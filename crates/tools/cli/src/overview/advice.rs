@@ -144,6 +144,10 @@ impl Overview {
             }
             Reason::TooFewServers if !self.cramped_regions.is_empty() => return self.about_regions(),
             Reason::TooFewServers => format!("Repair needs {REPLICAS} servers. Run `wrenfield add`."),
+            Reason::Unconnected => format!(
+                "Not connected to every peer that is up: {servers}. Vehicles whose routes move there may get no acks. \
+                 Open the peers' port between them."
+            ),
             Reason::Moving => {
                 let moving = format!("Not every replica is where it belongs yet: {logs}.");
                 return [self.about_repairs(), self.about_servers(), vec![moving]].concat();

@@ -201,6 +201,9 @@ impl Overview {
                 .servers
                 .extend(probed.status.take().map(|own| (*id, own)));
         }
+        let connections = (probed.iter())
+            .filter_map(|(id, it)| Some((*id, it.counters.as_ref()?.peers.connected)))
+            .collect();
         let servers = Vec::from_iter(status.layout.servers().map(|(id, member)| {
             Server::new(
                 id,
@@ -233,6 +236,7 @@ impl Overview {
                 has_asked_each_server,
                 date_skew_ms,
                 routed,
+                connections,
             },
         );
 
