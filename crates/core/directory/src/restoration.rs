@@ -152,6 +152,11 @@ impl Layout {
         };
         let (shards, homes): (Vec<_>, Vec<_>) =
             homes.into_iter().map(home_of).collect::<Result<_, _>>()?;
+        for region in
+            std::collections::BTreeSet::from_iter(homes.iter().map(|it| self.region_of(*it)))
+        {
+            self.check_room(region, |_, it| !it.draining)?;
+        }
         Ok(shards.into_iter().zip(self.place_shards(&homes)).collect())
     }
 }

@@ -118,7 +118,7 @@ impl OldAuthority {
         }
         let sites = plan.numbered_sites().map(|(id, site)| (id, site.clone()));
         let mut layout =
-            Layout::found_with(sites.collect(), plan.members_in_service()?, plan.spread)?;
+            Layout::found_again(sites.collect(), plan.members_in_service()?, plan.spread)?;
         layout.removed.extend(plan.retired());
         let series = self.root.series_after(
             [

@@ -31,7 +31,7 @@ pub fn without_a_shard(
     let mut sites = BTreeSet::from_iter(staying.map(|(_, it)| it.site));
     sites.retain(|&site| {
         layout.region_of(site) == region
-            && !founding.members.values().any(|it| it.site == site)
+            && !(founding.roots()).any(|it| founding.shards[&it].placement.home == site)
             && !claims.iter().any(|it| it.is_confirmed && it.home == site)
     });
     sites

@@ -34,7 +34,12 @@ pub fn merge(
 
     // The root key has accepted the loss of earlier stretches, but their endings count until the base has repeated them.
     let (history, recoveries) = stretch(&state, &base.group);
-    let repeated_before = (history, recoveries.min(state.ledger.endings_repeated));
+    // One that has never heard of the store found none to repeat.
+    let repeated = match stored.is_some() && state.manifest.archive_epoch == 0 {
+        true => 0,
+        false => state.ledger.endings_repeated,
+    };
+    let repeated_before = (history, recoveries.min(repeated));
     let mut ended = Vec::new();
     let others = replicas.iter().map(|it| {
         (

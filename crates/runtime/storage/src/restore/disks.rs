@@ -169,6 +169,7 @@ pub fn refill(
     let reader = Reader {
         shard,
         disks,
+        refill,
         stores,
         group: base.group.id,
         kept: numbers_kept(base),
@@ -193,10 +194,10 @@ pub fn refill(
                 segment: segment.id,
                 piece,
             };
-            let inputs = refill.cover(positions, |it| reader.open(it, id))?;
+            let inputs = refill.cover(positions, |it| reader.open_or_decode(it, id))?;
             let made = match inputs.and_then(|it| reader.merge(&it, positions, id).ok()) {
                 Some((bytes, description)) => Some((xxh3_64(&bytes), description, bytes)),
-                None => reader.as_stored(refill, positions, id)?,
+                None => reader.as_stored(positions, id)?,
             };
             let Some((checksum, description, bytes)) = made else {
                 segment.lost = segment.lost | piece.into();
@@ -219,6 +220,7 @@ pub fn refill(
 struct Reader<'a> {
     shard: ShardId,
     disks: &'a [StoppedDisk],
+    refill: &'a Refill,
     stores: &'a Stores<'a>,
     /// The old one.
     group: u64,
@@ -226,6 +228,64 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// Disks that were copied on either side of a flush or a compaction have pieces of different segments, which cannot be
+    /// decoded together. So if a holding does not [open](Self::open), its other parts are made again from the others.
+    fn open_or_decode(
+        &self,
+        holding: &Holding,
+        output: PieceId,
+    ) -> Result<Option<Part<'static>>, Error> {
+        let opened = self.open(holding, output)?;
+        let (None, Place::Segment { segment, .. }) = (&opened, &holding.place) else {
+            return Ok(opened);
+        };
+        let Some(Durable { parts, .. }) = segment
+            .durable
+            .filter(|_| !segment.lost.contains(output.piece))
+        else {
+            return Ok(None);
+        };
+        let of = |piece| PieceId {
+            segment: segment.id,
+            piece,
+        };
+        let mut known = self.find_others(of(output.piece), &parts);
+        let found = Pieces::from_iter(known.iter().map(|it| it.0));
+        if Pieces::PARTS.contains(found) {
+            return Ok(None);
+        }
+        for piece in (Pieces::PARTS - found - output.piece.into()).iter() {
+            if known.len() < PARTS {
+                let made = self.make_again(of(piece), &holding.positions, parts[piece.index()])?;
+                known.extend(made.map(|it| (piece, it)));
+            }
+        }
+        let id = of(output.piece);
+        let decoded = self.derive(id, &parts, known);
+        Ok(decoded.and_then(|it| Part::open(it, self.shard, id).ok()))
+    }
+
+    /// The very bytes of a part, if other holdings have its reports.
+    fn make_again(
+        &self,
+        id: PieceId,
+        positions: &Range<GroupTime>,
+        description: Description,
+    ) -> Result<Option<Source<'static>>, Error> {
+        let Some(inputs) = self.refill.cover(positions, |it| self.open(it, id))? else {
+            return Ok(None);
+        };
+        let write = |has_makings| {
+            self.write(&inputs, positions, id, has_makings, |_, _| true)
+                .ok()
+        };
+        let made = [false, true]
+            .into_iter()
+            .filter_map(write)
+            .find(|it| it.1 == description);
+        Ok(made.map(|it| Box::new(Bytes::from(it.0)) as _))
+    }
+
     /// One part of a holding, for the making of `output`. Every byte of it has been checked.
     fn open(&self, holding: &Holding, output: PieceId) -> Result<Option<Part<'static>>, Error> {
         let of = |it: &Segment| PieceId {
@@ -241,9 +301,9 @@ impl Reader<'_> {
             Place::Segment { disk, segment } => {
                 let id = of(segment);
                 let source = match segment.durable {
-                    Some(Durable { parts, .. }) => {
-                        self.find(id, &parts).or_else(|| self.derive(id, &parts))
-                    }
+                    Some(Durable { parts, .. }) => self
+                        .find(id, &parts)
+                        .or_else(|| self.derive(id, &parts, self.find_others(id, &parts))),
                     // With no fingerprint, another disk's file of that name might be of a fork.
                     None => self.checked(&self.disks[*disk], id).map(|it| it.0),
                 };
@@ -267,11 +327,10 @@ impl Reader<'_> {
     /// and cannot be mended is worth having, since the rest of it can be read.
     fn as_stored(
         &self,
-        refill: &Refill,
         positions: &Range<GroupTime>,
         id: PieceId,
     ) -> Result<Option<(u64, Description, Vec<u8>)>, Error> {
-        let listed = (refill.stored(id.segment, positions))
+        let listed = (self.refill.stored(id.segment, positions))
             .and_then(|it| Some((it.object(id.piece)?, it.archived?, it.durable?.parts)));
         let Some(((object, length), checksums, parts)) = listed else {
             return Ok(None);
@@ -300,11 +359,25 @@ impl Reader<'_> {
         Some(found.find(|it| it.1 == id.piece.description(parts))?.0)
     }
 
-    fn derive(&self, id: PieceId, parts: &[Description; PARTS]) -> Option<Source<'static>> {
+    /// No more than it takes to decode `id`.
+    fn find_others(
+        &self,
+        id: PieceId,
+        parts: &[Description; PARTS],
+    ) -> Vec<(Piece, Source<'static>)> {
         let others = (Pieces::ALL - id.piece.into()).iter();
         let found =
             others.filter_map(|piece| Some((piece, self.find(PieceId { piece, ..id }, parts)?)));
-        let known = Vec::from_iter(found.take(PARTS)).try_into().ok()?;
+        found.take(PARTS).collect()
+    }
+
+    fn derive(
+        &self,
+        id: PieceId,
+        parts: &[Description; PARTS],
+        known: Vec<(Piece, Source<'static>)>,
+    ) -> Option<Source<'static>> {
+        let known = known.try_into().ok()?;
         Some(segments::derive(self.shard, id, parts, known, false))
     }
 
@@ -320,7 +393,7 @@ impl Reader<'_> {
         Ok(Box::new(Bytes::from(writer.finish(self.shard, id)?.0)))
     }
 
-    /// The inputs are in order of position, and may overlap.
+    /// Leaves out the reports that are erased, and any that the base does not count.
     fn merge(
         &self,
         inputs: &[Part<'_>],
@@ -328,13 +401,26 @@ impl Reader<'_> {
         id: PieceId,
     ) -> Result<(Vec<u8>, Description), segments::Error> {
         let has_makings = inputs.iter().any(Part::has_makings);
+        let is_kept = |session, seq| self.kept.get(&session).is_some_and(|it| it.contains(&seq));
+        self.write(inputs, positions, id, has_makings, is_kept)
+    }
+
+    /// The inputs are in order of position, and may overlap.
+    fn write(
+        &self,
+        inputs: &[Part<'_>],
+        positions: &Range<GroupTime>,
+        id: PieceId,
+        has_makings: bool,
+        is_kept: impl Fn(SessionId, u64) -> bool,
+    ) -> Result<(Vec<u8>, Description), segments::Error> {
         let mut writer = Writer::with_makings(Vec::new(), Path::new(""), has_makings)?;
         let mut last = None;
         let ControlFlow::Continue(()) = segments::interleave(inputs, FIRST_KEY, |report| {
             let key = Some((report.session, report.seq));
             if key > last
                 && positions.contains(&GroupTime(report.position_ms))
-                && (self.kept.get(&report.session)).is_some_and(|it| it.contains(&report.seq))
+                && is_kept(report.session, report.seq)
             {
                 last = key;
                 writer.push(report)?;

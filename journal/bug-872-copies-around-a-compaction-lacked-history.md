@@ -1,0 +1,14 @@
+# Bug 872: three copies around a compaction lacked old history
+
+Status: fixed. Found by a tester of restores.
+
+A restore from three sound copies lacked 60 of 180 reports from before the first.
+
+**Cause.** Decoding took three pieces of one segment. One disk had pieces of the small segments, and two of the large one.
+
+**Fix.** A part that other segments or logs have is written again, checked against its fingerprint, and used to decode. That works in either direction.
+
+**What is left.** If two of the three disks have parity, and they are from either side of the compaction, each segment has only two pieces. Each parity covers other bytes, so no decoding can use both.
+A purge between the copies can do the same. The command names that loss, and the guide now asks for all five disks, or for three of one moment.
+
+**Test.** `testing/reproductions/sources/copies_around_a_compaction.py`.

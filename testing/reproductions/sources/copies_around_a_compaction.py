@@ -1,0 +1,53 @@
+"""Three disks are copied, one server at a time, and the shard compacts its flushes after the first. A restore from the
+three must have every report, though pieces of the small segments cannot be decoded with those of the large one.
+The first copy has a part, or with `parity` it has the only parity.
+
+Control: the compaction comes before the first copy."""
+
+import subprocess as sp
+import sys
+
+from group import noise, pieces_in, verdict
+from history_rig import one_van_a_part
+from restore_rig import wait_for
+from sources_rig import CONTROL, Group
+
+group = Group([1] * 5, flush_bytes=16384).found()
+sent = {name: [] for name in one_van_a_part(group)}
+for _ in range(3):
+    for name in sent:
+        group.report(name, lines := noise(20, 1000)) or sys.exit("set-up failed: no ack")
+        sent[name] += lines
+group.await_health()
+pieces = lambda server: pieces_in(f"{group.data(server)}/shards/0")
+with_parity = [it for it in group.servers if any("parity" in file for file in pieces(it))]
+first, second = [it for it in group.servers if it not in with_parity][:2]
+
+
+def copy(server):
+    group.kill(server)
+    sp.run(["cp", "-a", group.data(server), path := f"{group.root}/copy{server}"], check=True)
+    group.start(server)
+    group.must("status", "--wait")
+    return path
+
+
+def compact():
+    group.must("compact")
+    wait_for("the small segments to go", lambda: all(len(pieces(it)) == 1 for it in group.servers))
+
+
+CONTROL and compact()
+servers = [with_parity[0], first, second] if "parity" in sys.argv else [first, second, with_parity[0]]
+copies = [copy(servers[0])]
+CONTROL or compact()
+copies += map(copy, servers[1:])
+group.must_restore("--revoked", "/dev/null", disks=copies)
+left = {name: group.query(name, "--skip-lost") for name in sent}
+if any(error for _, error in left.values()):
+    sys.exit("set-up failed: a query with --skip-lost failed")
+lost = sum(len(set(sent[name]) - set(left[name][0])) for name in sent)
+verdict(
+    lost,
+    f"restored from three sound copies, the group lacks {lost} of 180 reports from before the first copy",
+)
