@@ -28,3 +28,19 @@ If one is unreadable and every holder has answered, it refuses, and the group st
 Snapshots that took only entries from the lost server still pass. The group then keeps more than the copy had, and all of it is readable.
 
 `lost_server_is_stopped_before_the_restore.py` expects this refusal. With `restarted` it puts every disk back, and with `given-up` it runs `unsafe-recover --history`. Each then reads every vehicle.
+
+## It came back with restores from disks
+
+Once `restore` read disks as sources, that refusal was gone. Four copies that were booted beside one later disk cost the van up to 16 of 54 reports, in five runs of eight. The case `fed` was then changed to accept that loss.
+
+No piece had been deleted. The copies had those reports only in their logs, and each dropped its log to install the later disk's checkpoint. That checkpoint listed them as durable, on disks that no longer had them.
+
+Now a replica first saves its own checkpoint and log as one file, `*.overtaken`, and `restore` replays that as one more replica. The file goes once the disk has its pieces of those flushes, or they are archived, expire or are purged.
+It costs one write of the log's unflushed entries before each catch-up by checkpoint. A disk with no room goes without it.
+
+| Option | Why not |
+|---|---|
+| Install no checkpoint until its segments are readable | A shard that has lost history could never catch a replica up |
+| Write the reports as pieces that no manifest lists | A piece does not say which fork it is of. A checkpoint and a log do, so the restore needs no new rule |
+
+The case `fed` of `histories/restore_from_disks.py` is as it first was, and held in eight runs of eight. `sources/overtaken_log_is_deleted.py` shows that the file goes.

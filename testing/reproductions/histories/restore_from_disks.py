@@ -7,8 +7,7 @@ hot: the copies are snapshots of running servers.
 three: only three disks are left, so parts are rebuilt from parity.
 two: only two are, so some history is lost, and that is said and refused.
 later: server 3's disk is from just before the disaster, and the others' copies have been booted without it.
-fed: likewise, but they have been booted beside it, and have followed it. That can destroy reports, as in bug 343,
-and any such loss must be said and refused.
+fed: likewise, but they have been booted beside it, and have followed it.
 archived: reports are archived at once, so the store has those from after the copies too.
 released: release 0.1.0 wrote the disks and the store."""
 
@@ -131,13 +130,10 @@ said = group.must_restore(*options, disks=copies, old_dir=old_folder)
 expect(digest(copies) == before, "the restore has changed a disk")
 expect("retention is now off" in said.stdout, "a retention that may have been raised is in force")
 
-if mode in ("two", "fed"):
-    names = [*others, "van"]
-    answers = {name: query(group, name, "--until", copied) for name in names}
+if mode == "two":
+    expect("The disks lack some" in said.stdout + said.stderr, "the loss of a part was not announced")
+    answers = {name: query(group, name, "--until", copied) for name in others}
     wrong = [name for name, it in answers.items() if it != kept[name] and "--skip-lost" not in it]
-    has_lost = any(query(group, it, "--until", copied, "--skip-lost") != kept[it] for it in names)
-    expect("The disks lack some" in said.stdout + said.stderr or not has_lost, "a loss was not announced")
-    expect(has_lost or mode == "fed", "two disks were enough, so this has shown nothing")
     verdict(
         wrong,
         f"{sum(isinstance(it, str) for it in answers.values())} vans are refused, and {wrong} are wrong",
@@ -147,7 +143,7 @@ for name in others:
     expect(query(group, name) == kept[name], f"{name} reads as {query(group, name)}")
 # Of what only server 3 had, its disk has only a share.
 left = query(group, "van", "--skip-lost")
-has_all = mode == "archived" or mode == "later" and left != kept["van"]
+has_all = mode == "archived" or mode in ("later", "fed") and left != kept["van"]
 expect(left == kept["van"] + lost * has_all, f"{len(left)} of the van's reports are left")
 early = query(group, "van", "--since", began, "--until", copied, "--skip-lost")
 expect(

@@ -66,7 +66,9 @@ impl Jobs {
         match job {
             Job::Read { id, read } => self.reads.begin(id, read),
             Job::Receive { from, message } => self.reads.receive(from, message),
-            Job::Flush { shard, .. } => self.queue(Lane::Log(LogId::Shard(shard)), job),
+            Job::Flush { shard, .. } | Job::SetLogAside { shard, .. } => {
+                self.queue(Lane::Log(LogId::Shard(shard)), job)
+            }
             Job::SaveCheckpoint { log, .. } => self.queue(Lane::Log(log), job),
             Job::Fetch { log, .. } => self.queue(Lane::Fetch(log), job),
             Job::Delete { shard, .. } => self.queue(Lane::Delete(shard), job),
@@ -229,6 +231,21 @@ fn carry_out(
                 shard,
                 checkpoint: flush::write(folder, &flush, segment, pieces, shared, pace)?,
             })
+        }
+        Job::SetLogAside {
+            shard,
+            log,
+            flushes,
+        } => {
+            let replica = shared.open_replica(LogId::Shard(shard))?;
+            let pace = flush::pace(u64::MAX, &shared.io_pacer, priority);
+            // It is only a precaution, and must not keep the replica from catching up.
+            if let Err(error) =
+                (replica.overtaken).add(replica.checkpoint(), log, flushes, &shared.data_dir, pace)
+            {
+                tracing::warn!("cannot keep the overtaken log of shard {shard}: {error}");
+            }
+            None
         }
         Job::SaveCheckpoint { log, checkpoint } => {
             // It frees a memtable, so it waits for nothing but slow syncs.

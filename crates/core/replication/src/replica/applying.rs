@@ -75,6 +75,18 @@ impl Replica {
         (entries.take_while(move |it| it.index <= *indices.end())).filter_map(crate::proposal_in)
     }
 
+    /// The part of the log that no checkpoint here covers.
+    pub fn uncovered_log(&self) -> crate::SavedLog {
+        crate::SavedLog {
+            hard_state: self.hard_state(),
+            entries: self
+                .log()
+                .entries_after(self.checkpointed)
+                .cloned()
+                .collect(),
+        }
+    }
+
     /// Whether the log holds it, or begins just after it.
     pub fn has_entry(&self, Milestone { term, index }: Milestone) -> bool {
         self.log().id_at(index).is_some_and(|it| it.term == term)

@@ -73,7 +73,7 @@ pub enum LogChange {
     Discard,
 }
 
-/// Slow work for the disk. `Flush`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
+/// Slow work for the disk. `Flush`, `SetLogAside`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
 pub enum Job {
     /// It needs only a thread.
     Plan(Box<crate::Planning>),
@@ -89,6 +89,13 @@ pub enum Job {
     SaveCheckpoint {
         log: LogId,
         checkpoint: Checkpoint,
+    },
+    /// Keeps a copy of a `log` that a peer's checkpoint of so many `flushes` is about to replace, until this disk has
+    /// their pieces.
+    SetLogAside {
+        shard: ShardId,
+        log: SavedLog,
+        flushes: u64,
     },
     /// Gets a peer's checkpoint whose index is above `after`, trying `from` first. It saves nothing.
     Fetch {

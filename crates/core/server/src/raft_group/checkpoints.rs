@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use directory::{DiskLevel, ServerId};
+use directory::{DiskLevel, LogId, ServerId};
 use replication::Index;
 
 use super::{RaftGroup, StateMachine};
@@ -86,6 +86,16 @@ impl RaftGroup {
             let jobs = out.jobs.len();
             if let StateMachine::Shard(shard) = &mut self.machine {
                 shard.before_installing(&checkpoint, out);
+            }
+            if let LogId::Shard(shard) = self.log
+                && cx.disk_levels.of(cx.me) != DiskLevel::Full
+            {
+                let (log, flushes) = (self.replica.uncovered_log(), checkpoint.flushes);
+                out.jobs.push(Job::SetLogAside {
+                    shard,
+                    log,
+                    flushes,
+                });
             }
             self.fetch = Fetch::Saving(checkpoint.at.index);
             out.jobs.push(Job::SaveCheckpoint {

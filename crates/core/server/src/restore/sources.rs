@@ -86,7 +86,7 @@ pub fn merge(
     }
     let mut ends = BTreeSet::new();
     for replica in replicas {
-        let end = match chosen.is_some_and(|it| it.disk == replica.disk) {
+        let end = match chosen.is_some_and(|it| std::ptr::eq(it, replica)) {
             true => after(state.time),
             false => end_of_agreement(replica, &state, &commits, chosen, replicas),
         };

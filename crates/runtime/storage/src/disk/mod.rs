@@ -5,6 +5,7 @@ pub mod checksummed;
 pub mod data_dir;
 mod forecast;
 pub mod origin;
+pub mod overtaken;
 pub mod proof_file;
 pub mod replica;
 pub mod space;

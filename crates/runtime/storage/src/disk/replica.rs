@@ -16,6 +16,7 @@ use server::Checkpoint;
 use super::{
     checkpoint_files::{CHECKPOINT, CheckpointFiles, Saved},
     data_dir::replica_folder,
+    overtaken::OvertakenLogs,
     unreadable::GiveUp,
 };
 use crate::{DataDir, Failure, lock};
@@ -23,6 +24,7 @@ use crate::{DataDir, Failure, lock};
 pub struct Replica {
     pub log: LogId,
     pub folder: Option<Folder>,
+    pub overtaken: OvertakenLogs,
     /// How many are under way.
     pub fetches: AtomicUsize,
     path: PathBuf,
@@ -58,6 +60,7 @@ impl Replica {
             log,
             files,
             folder,
+            overtaken: OvertakenLogs::open(&path)?,
             fetches: AtomicUsize::new(0),
             checkpoint: Mutex::new(saved),
             saving: Mutex::default(),

@@ -30,6 +30,7 @@ use crate::{
     disk::{
         checkpoint_files::{self, CHECKPOINT},
         checksummed, data_dir,
+        overtaken::OvertakenLogs,
     },
     list,
     log::Log,
@@ -135,13 +136,18 @@ impl StoppedDisk {
             if checkpoint.is_none() && (can_read(&folder.join(CHECKPOINT))? || begins_late) {
                 unusable.push(log);
             }
-            let replica = Replayed::new(
-                (number, self.server),
-                shard,
-                checkpoint,
-                &saved,
-                record.clone(),
-            );
+            let replay = |(checkpoint, saved)| {
+                Replayed::new(
+                    (number, self.server),
+                    shard,
+                    checkpoint,
+                    &saved,
+                    record.clone(),
+                )
+            };
+            let overtaken = OvertakenLogs::open(&folder)?.read().into_iter();
+            replicas.extend(overtaken.filter_map(replay).map(|it| (shard, it)));
+            let replica = replay((checkpoint, saved));
             if replica.as_ref().is_some_and(Replayed::has_a_gap) {
                 unusable.push(log);
             }

@@ -99,11 +99,14 @@ impl Stores<'_> {
 }
 
 fn read_from(store: &Store, path: &str, checksum: u64) -> Result<Option<Vec<u8>>, Error> {
+    let mut last = None;
     for pause_ms in COPY_PAUSES_MS {
         host::thread::sleep(Duration::from_millis(pause_ms));
         match store.read_whole(path) {
             Ok(bytes) if xxh3_64(&bytes) == checksum => return Ok(Some(bytes)),
-            Ok(_) => {}
+            // It was not garbled on its way.
+            Ok(bytes) if last == Some(xxh3_64(&bytes)) => break,
+            Ok(bytes) => last = Some(xxh3_64(&bytes)),
             Err(Error::Missing(_)) => break,
             Err(error) => return Err(error),
         }

@@ -386,6 +386,11 @@ fn commands_in(entry: &Bytes) -> Vec<Command> {
     decompress(entry).and_then(commands).unwrap_or_default()
 }
 
+/// Whether an entry, as it is in the log, saves any report.
+pub fn has_reports(entry: &Bytes) -> bool {
+    decompress(entry).is_some_and(|it| is_readable(&it) && reports_in(&it).next().is_some())
+}
+
 /// The manifest in a checkpoint, if it is a shard's.
 pub fn manifest_at(checkpoint: &Checkpoint) -> Option<Arc<Manifest>> {
     Some(State::decode(checkpoint.state.clone())?.manifest)
