@@ -306,7 +306,12 @@ fn an_erasure_that_only_a_childs_backup_has_holds_in_its_parent_too() {
     world.run_for(seconds(40));
     let stale = world.backups().remove(&parent).unwrap();
     world.erase(0);
-    world.run_for(seconds(10));
+    let session = world.session_of(0);
+    world.run_until(seconds(20), |world| {
+        let backup = world.backups().remove(&world.shard_of(0)).unwrap();
+        let is_backed_up = backup.manifest().unwrap().erasures.below(session) == erased;
+        (!is_backed_up).then(|| "the child's backup lacks the erasure".into())
+    });
     let mut backups = world.backups();
     backups.insert(parent, stale);
 

@@ -66,9 +66,12 @@ impl Refill {
             });
         }
         let mut restored = super::read(base);
-        restored.end_segments_at(first, &self.ends);
-        base.checkpoint = restored.into_checkpoint();
         let until = self.ends.last().copied().unwrap_or_default();
+        // A part is written whole or not at all, so one holding that fails must not share a segment with others.
+        let edges = (self.holdings.iter()).flat_map(|it| [it.positions.start, it.positions.end]);
+        let ends = edges.filter(|it| *it < until).chain(self.ends.clone());
+        restored.end_segments_at(first, &ends.collect());
+        base.checkpoint = restored.into_checkpoint();
         let until = until.max(timeline.start_of(first_local));
         self.wanted = local_segments(&State::at(&base.checkpoint));
         self.wanted.retain(|(_, positions)| positions.end <= until);
