@@ -1,5 +1,6 @@
 """Running servers are copied, `shards/` before `log/`, and the shard flushes in between. A restore must name those
 copies, keep the revocation that their logs have, and give no short answer for the dates that it lacks.
+With `reports`, it must also keep the reports that those logs have.
 
 Control: the flush comes before the copy."""
 
@@ -27,6 +28,7 @@ for server, copy in copies.items():
     shutil.copytree(group.data(server), copy, ignore=shutil.ignore_patterns("log", "*.partial"))
 CONTROL or group.must("compact")  # It stands for any flush.
 time.sleep(2)
+group.report("van", ["after-the-gap"]) or sys.exit("set-up failed: no ack")
 group.must("revoke", "stolen-later")
 time.sleep(2)
 group.stop()
@@ -38,6 +40,8 @@ faults = [f"{it} is misjudged" for it in copies.values() if (it in done.stderr) 
 left, error = group.query("van", "--since", since)
 if "--skip-lost" not in (error or "") and left[-20:] != sent[20:]:
     faults.append(f"a query by date gives {len(left)} of 20 reports, and names no loss")
+if "reports" in sys.argv and "after-the-gap" not in group.query("van", "--skip-lost")[0]:
+    faults.append("a report that every log has is lost")
 if is_acknowledged(group, tracker(group, "stolen-later")):
     faults.append("a van is acknowledged though every log has its revocation")
 group.report("other", ["later"]) or sys.exit("set-up failed: the new group does not serve")
