@@ -38,6 +38,7 @@ mod queries;
 mod regions;
 mod restarts;
 mod restores;
+mod rivals;
 mod salvage;
 mod slow_servers;
 mod small_queries;

@@ -100,9 +100,12 @@ impl Jobs {
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::FindTraces { shard, log } => archive::find_traces(shared, shard, log),
-            Job::LeaveFootprint { shard, name, log } => {
-                archive::leave_footprint(shared, shard, name, log)
-            }
+            Job::LeaveFootprint {
+                shard,
+                name,
+                log,
+                is_written,
+            } => archive::leave_footprint(shared, shard, name, log, is_written),
             Job::ReadEndings { shard } => archive::read_endings(shared, shard),
             Job::ReadBackup { shard } => archive::read_backup(shared, shard),
             Job::UseStoreKey(key) => shared.set_store_key(key),

@@ -57,13 +57,15 @@ pub(super) struct Footprints {
 
 struct Attempt {
     footprint: Footprint,
+    is_written: bool,
     url: String,
     began: Duration,
     requests: u64,
     stage: Stage,
 }
 
-/// Until an upgrade from release 0.1.0 is finalised, backups must do instead.
+/// Until an upgrade from release 0.1.0 is finalised, backups must do instead, and a leader only looks for a
+/// restore's note.
 pub(super) fn are_left(cx: &Context) -> bool {
     cx.directory().group_version() >= GroupVersion::V2
 }
@@ -109,7 +111,7 @@ impl Footprints {
     /// `None` until the store has answered about the footprint of that entry.
     pub fn outcome_at(&self, index: u64) -> Option<Footprinted> {
         let (attempt, outcome) = self.last.as_ref()?;
-        (attempt.footprint.index == index).then_some(*outcome)
+        (attempt.is_written && attempt.footprint.index == index).then_some(*outcome)
     }
 
     /// Whether the store has answered an attempt that began at `time` or later.
@@ -163,7 +165,7 @@ impl Shard {
 
     /// Call while leading.
     pub(super) fn tick_footprints(&mut self, replica: &Replica, cx: &Context) -> Option<Job> {
-        if !self.answers_to_a_store(replica, cx) || !are_left(cx) {
+        if !self.answers_to_a_store(replica, cx) {
             self.footprints.obstacle = None;
             return None;
         }
@@ -183,6 +185,7 @@ impl Shard {
             return cx.now >= ours.first_at || ours.requests > 0;
         };
         ours.obstacle.is_some()
+            || last.is_written != are_left(cx)
             || (last.requests, last.stage) != (ours.requests, self.state.stage)
             || last.footprint.index != self.last_entry.index && cx.now >= last.began + RENEW_EVERY
             || ours.is_behind_the_backup
@@ -203,6 +206,7 @@ impl Shard {
         let (log, ours) = (self.outline(cx), &mut self.footprints);
         let attempt = Attempt {
             footprint: log.end,
+            is_written: are_left(cx),
             url: cx.directory().store_of(cx.me)?.clone(),
             began: cx.now,
             requests: ours.requests,
@@ -215,6 +219,7 @@ impl Shard {
             shard: self.id,
             name,
             log,
+            is_written: are_left(cx),
         })
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use replication::Replica;
 
-use super::{Shard, footprints};
+use super::Shard;
 use crate::context::{Context, LONG_SILENCE};
 
 /// A leader that was awake would have answered the roll call, unless it was cut off from the store. So it waits only
@@ -64,7 +64,6 @@ impl Shard {
         // A blackout has its own check, before which no footprint may be left.
         (silence >= LONG_SILENCE
             && !self.ends_before_a_blackout(cx)
-            && footprints::are_left(cx)
             && self.answers_to_a_store(replica, cx))
         .then_some(silence)
     }

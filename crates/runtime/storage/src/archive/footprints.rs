@@ -37,7 +37,13 @@ struct Found {
     root_number: Option<u8>,
 }
 
-pub fn leave_footprint(shared: &Arc<Shared>, shard: ShardId, name: u64, log: Box<LogOutline>) {
+pub fn leave_footprint(
+    shared: &Arc<Shared>,
+    shard: ShardId,
+    name: u64,
+    log: Box<LogOutline>,
+    is_written: bool,
+) {
     let answer = move |shared: &Shared, outcome: Result<_, Error>| {
         shared.done(Done::LeftFootprint {
             shard,
@@ -45,7 +51,7 @@ pub fn leave_footprint(shared: &Arc<Shared>, shard: ShardId, name: u64, log: Box
             outcome: outcome.map_err(|error| format!("it cannot leave a footprint: {error}")),
         })
     };
-    let job = move |shared: &Shared| answer(shared, leave(shared, shard, name, &log));
+    let job = move |shared: &Shared| answer(shared, leave(shared, shard, name, &log, is_written));
     if !spawn(shared, Work::LeaveFootprint(shard), job) {
         let busy = Error::Unavailable("earlier ones have yet to arrive".into());
         answer(shared, Err(busy));
@@ -57,6 +63,7 @@ fn leave(
     shard: ShardId,
     name: u64,
     log: &LogOutline,
+    is_written: bool,
 ) -> Result<Footprinted, Error> {
     let connection = connect(shared, None)?;
     let (directory, key) = (shared.directory().zip(shared.store_key()))
@@ -67,6 +74,8 @@ fn leave(
         return Ok(Footprinted::NotOurStore);
     } else if connection.call(|store| restore::note::is_there(store, &directory))? {
         return Ok(Footprinted::Restored);
+    } else if !is_written {
+        return Ok(Footprinted::Unwritten);
     }
     let path = format!("{}/{name:016x}", folder(&directory, shard));
     let bytes = postcard::to_stdvec(&(&path, log.end)).expect("a vector never fills");

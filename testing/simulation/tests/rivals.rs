@@ -1,0 +1,69 @@
+//! A group stops serving once its store says that a restored one has taken its place, and only then.
+
+use std::time::Duration;
+
+use directory::{Archive, GroupVersion, RestoredAs, ServerId};
+use storage::restore::note::{self, Note};
+use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+const VEHICLES: usize = 12;
+
+fn archiving(shape: Shape, archive: Archive) -> World {
+    let mut world = World::new(1, shape);
+    world.run_until_whole(TIMEOUT);
+    world.set_archive(archive);
+    report(&mut world);
+    world.run_until_acked(TIMEOUT);
+    world.run_for(Duration::from_secs(10));
+    world
+}
+
+fn lake() -> Archive {
+    Archive::new("lake".into(), 3600)
+}
+
+fn report(world: &mut World) {
+    (0..VEHICLES).for_each(|it| world.push_reports(it, 1));
+}
+
+/// Nothing may be acknowledged from `notice` after the note is left, until it is deleted.
+fn assert_stops_while_noted(world: &mut World, notice: Duration) {
+    let (store, group) = (world.store_at("lake"), world.directory().group);
+    note::leave(&store, group, &world.sign(RestoredAs { group: 7 })).unwrap();
+    world.run_for(notice);
+    report(world);
+    world.run_for(TIMEOUT);
+    assert!((0..VEHICLES).all(|it| world.acked(it) == 1));
+
+    store.delete(&RestoredAs::path(group)).unwrap();
+    world.run_until_acked(5 * TIMEOUT);
+}
+
+#[test]
+fn a_group_that_wakes_after_its_restore_acknowledges_nothing_even_before_it_is_finalised() {
+    for founded_on in [GroupVersion::CURRENT, GroupVersion::V1] {
+        let shape = Shape {
+            founded_on,
+            ..Shape::calm(5, 1, VEHICLES)
+        };
+        let (mut world, frozen) = (archiving(shape, lake()), Duration::from_secs(12));
+        for id in world.servers() {
+            world.inflict(Fault::Pause(id));
+            world.inflict_after(frozen, Fault::Resume(id));
+        }
+        assert_stops_while_noted(&mut world, frozen);
+    }
+}
+
+#[test]
+fn a_shard_that_regains_its_quorum_goes_on_while_the_store_is_down() {
+    let mut world = archiving(Shape::calm(5, 1, VEHICLES), lake());
+    world.inflict(Fault::Store(StoreFault::Down, 10 * TIMEOUT));
+    for id in (1..=3).map(ServerId) {
+        world.inflict(Fault::Kill(id));
+        world.inflict_after(Duration::from_secs(20), Fault::Restart(id, OnDisk::Kept));
+    }
+    report(&mut world);
+    world.run_until_acked(TIMEOUT);
+}
