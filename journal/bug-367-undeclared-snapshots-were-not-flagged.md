@@ -5,3 +5,6 @@ Status: fixed, once a vehicle has spoken. Found by a review, on real processes.
 Every disk went back to a snapshot that no store could tell from a blackout. A vehicle found that its acknowledged reports were gone, but queries and `status` said nothing.
 
 The vehicle now [raises an alarm](vehicles-raise-alarms.md), which flags its session until an operator clears it. `undeclared_snapshots_are_not_flagged.py` shows it.
+
+Until then, snapshots from after the last footprint leave no witness: the disks and the store are just as a power cut at that moment would have left them.
+More footprints would shorten that minute, but only a write to the store before each ack would end it. `recent_snapshots_go_unnoticed.py` is the open case.
