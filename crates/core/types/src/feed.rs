@@ -196,7 +196,7 @@ pub struct FeedPage {
     pub history_starts: WallTime,
     /// Of the vehicles whose reports these are, if the reader asked for them.
     pub names: Option<Box<Names>>,
-    /// A shard that has split flags no session, since its children have taken over its alarms.
+    /// For a shard that has split, the server that was called adds the alarms, which its descendants have taken over.
     #[serde(default, with = "directory::since_v2::hint")]
     pub flagged: Option<Box<Flagged>>,
 }

@@ -109,6 +109,9 @@ impl QueryKind {
 }
 
 impl Query {
+    /// The most reports that a page of one session holds, whatever its `limit`.
+    pub const PAGE_REPORTS: u32 = 4096;
+
     /// A name gives all of a session's id but its prefix. [`Namesake::choose`](crate::Namesake::choose) takes the answer.
     pub fn find(name: &str, by_admin: bool) -> Self {
         Self::Find {

@@ -294,6 +294,7 @@ impl<'p> Service<'p> {
         {
             self.access = self.process.follow_access(&self.server);
         }
+        self.access.follow_date(self.server.date());
     }
 
     fn receive_frames(&mut self) {

@@ -50,7 +50,7 @@ impl Trail {
             end,
             session,
             start,
-            limit,
+            limit: limit.min(Query::PAGE_REPORTS),
             asked: None,
             page: Page {
                 reports: Vec::new(),

@@ -1,6 +1,9 @@
 //! Whose keys open the API, by one directory.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use api::{Ended, Holder, Identity, Revoked, WallTime};
 use directory::Directory;
@@ -21,6 +24,8 @@ pub struct Access {
     pub directory: Arc<Directory>,
     /// For [routing](super::routing), which goes by the same directory.
     pub redirects: Redirects,
+    /// In milliseconds, or the greatest number while it is unknown.
+    group_date: AtomicU64,
 }
 
 impl Access {
@@ -38,11 +43,17 @@ impl Access {
             revoked: Revoked::from(&directory.signed.credentials),
             directory,
             redirects: Redirects::default(),
+            group_date: u64::MAX.into(),
         }
     }
 
     pub fn with_redirects(self, redirects: Redirects) -> Self {
         Self { redirects, ..self }
+    }
+
+    pub fn follow_date(&self, group_date: Option<WallTime>) {
+        self.group_date
+            .store(group_date.map_or(u64::MAX, |it| it.0), Relaxed);
     }
 
     /// Whether the key counts. What its role may call is for `roles` to say.
@@ -52,7 +63,13 @@ impl Access {
             _ if self.is_foreign(holder) => Err(Unavailable::OtherGroup),
             _ if self.revoked.refuses(holder) => Err(Unavailable::Revoked),
             _ if holder.scope.has_expired(WallTime::from_unix(clock::wall())) => {
-                Err(Unavailable::Expired)
+                match holder
+                    .scope
+                    .has_expired(WallTime(self.group_date.load(Relaxed)))
+                {
+                    true => Err(Unavailable::Expired),
+                    false => Err(Unavailable::ExpiredByOwnClock),
+                }
             }
             Identity::Server(id) if layout.removed.contains(&id) => Err(Unavailable::Revoked),
             Identity::Server(id) if !layout.has_server(id) => Err(Unavailable::NotAMember),

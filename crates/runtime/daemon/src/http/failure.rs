@@ -37,6 +37,10 @@ pub enum Unavailable {
         "these credentials have expired; `wrenfield credential issue --replace` makes new ones"
     )]
     Expired,
+    #[error(
+        "these credentials have expired by this server's clock, but not by the group's; ask another server"
+    )]
+    ExpiredByOwnClock,
     #[error("these credentials do not reach that part of the fleet")]
     OutOfScope,
     #[error("this server knows of no such shard, and so not its region; try again, or ask another")]

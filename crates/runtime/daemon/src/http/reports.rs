@@ -1,9 +1,7 @@
 //! The calls that read reports: one session's, as a page or a stream, and the whole fleet's feed.
 
-use std::{collections::VecDeque, ops::Range};
-
 use api::{
-    Cursor, GroupTime, Page, ReportsQuery, Start, WallTime,
+    Cursor, Page, ReportsQuery, Start, WallTime,
     feed::{
         self, BINARY_PAGE, BINARY_PAGE_V2, CursorText, Cursors, CursorsQuery, FeedQuery,
         JsonFeedPage,
@@ -21,7 +19,7 @@ use axum::{
 };
 use directory::LogId;
 use futures_util::stream;
-use server::{FeedPage, Query, Refusal, Request, Span};
+use server::{FeedPage, Query, Refusal, Request};
 use tokio::time;
 use wire::{SessionId, ShardId};
 
@@ -29,8 +27,9 @@ use super::{
     answers::Expected,
     call::Call,
     caller::{Api, Caller},
+    dated_run::DatedRun,
     failure::{Failure, Reply},
-    routing,
+    inherited_flags, routing,
     session_path::Session,
 };
 
@@ -58,8 +57,7 @@ pub async fn of_session(
         query.until.unwrap_or(u64::MAX),
         query.limit.map_or(u64::MAX, u64::from),
     );
-    let mut positions = GroupTime(0)..GroupTime(u64::MAX);
-    let mut follows_loss = None;
+    let mut run = None;
     if query.since_ms.is_some() || query.until_ms.is_some() {
         let Start::From(from) = &mut start else {
             return Err(invalid("give `last` or times, but not both"));
@@ -69,16 +67,16 @@ pub async fn of_session(
         if until <= since {
             return Err(invalid("give an `until_ms` that is later than `since_ms`"));
         }
-        let span = shortest_run(&caller, session, since..until).await?;
-        (*from, positions) = (span.first.max(*from), span.from..span.until);
-        follows_loss = span.follows_loss;
+        let found = run.insert(DatedRun::find(&caller, session, since..until, *from).await?);
+        *from = found.span.first.max(*from);
     }
+    let follows_loss = run.as_ref().and_then(|it| it.span.follows_loss);
     let mut pages = Pages {
         caller,
         session,
         next: Some(start),
         until,
-        positions,
+        run,
         left,
     };
     // Read before the status is sent, so that a shard that is down is a 503 and not a broken stream.
@@ -113,55 +111,13 @@ pub async fn of_session(
         .into_response())
 }
 
-/// Dates that have stepped back come more than once. The run goes from the first time that has a report to the last.
-async fn shortest_run(
-    caller: &Caller,
-    session: SessionId,
-    dates: Range<WallTime>,
-) -> Result<Span, Failure> {
-    let mut runs = VecDeque::<Span>::new();
-    loop {
-        let query = Query::Between {
-            session,
-            since: dates.start,
-            until: dates.end,
-            after: runs.back().map_or(GroupTime(0), |run| run.until),
-        };
-        match ask::<Span>(caller, query, 0).await? {
-            run if run.from < run.until => runs.push_back(run),
-            none if runs.is_empty() => return Ok(none),
-            _ => break,
-        }
-    }
-    while runs.len() > 1 && is_empty(caller, session, runs[runs.len() - 1]).await? {
-        runs.pop_back();
-    }
-    while runs.len() > 1 && is_empty(caller, session, runs[0]).await? {
-        runs.pop_front();
-    }
-    let until = runs[runs.len() - 1].until;
-    Ok(Span { until, ..runs[0] })
-}
-
-/// A run whose reports may have gone is not empty, since the caller must be told so.
-async fn is_empty(caller: &Caller, session: SessionId, run: Span) -> Result<bool, Failure> {
-    let query = Query::Reports {
-        session,
-        start: Start::From(run.first),
-        limit: 1,
-    };
-    let page: server::Page = ask(caller, query, 0).await?;
-    let is_within = |it: &server::Report| (run.from..run.until).contains(&it.position);
-    Ok(page.kept_from.is_none() && !page.reports.iter().any(is_within))
-}
-
 /// A range of a session's reports, fetched a page at a time as the caller takes them.
 struct Pages {
     caller: Caller,
     session: SessionId,
     next: Option<Start>,
     until: u64,
-    positions: Range<GroupTime>,
+    run: Option<DatedRun>,
     /// How many more reports the caller's limit allows.
     left: u64,
 }
@@ -184,15 +140,12 @@ impl Pages {
             limit,
         };
         let mut page: server::Page = ask(&self.caller, query, waits).await?;
-        let beyond = page
-            .reports
-            .iter()
-            .find(|it| it.position >= self.positions.end);
-        page.end = beyond.map_or(page.end, |report| report.seq);
+        if let Some(run) = &mut self.run {
+            run.trim(&mut page, &self.caller).await?;
+        }
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
-        page.reports
-            .retain(|report| report.seq < self.until && report.position >= self.positions.start);
+        page.reports.retain(|report| report.seq < self.until);
         self.left = self.left.saturating_sub(page.reports.len() as u64);
         let after = page.reports.last().map(|report| report.seq + 1);
         self.next = after
@@ -296,6 +249,7 @@ pub async fn feed_page(
         until: until_ms,
     });
     let mut page: FeedPage = caller.ask(request).await?;
+    inherited_flags::add_to(&mut page, &caller).await?;
     if binary == Some(BINARY_PAGE) {
         page.reports.forget_makings();
     }

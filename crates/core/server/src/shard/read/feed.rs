@@ -303,11 +303,10 @@ impl Feed<'_> {
     /// From the start of the first of `spans` to the end of the last.
     fn dates_of(&self, spans: impl Iterator<Item = Unknown>) -> Option<Range<WallTime>> {
         let dates = spans.map(|Unknown { positions, overrun }| {
-            let [from, until] =
-                [positions.start, positions.end].map(|it| self.state.calendar.date_of(it));
+            let dates = self.state.calendar.dates_of(positions.clone());
             match positions.is_empty() {
                 true => overrun,
-                false => from..until.max(overrun.end),
+                false => dates.start..dates.end.max(overrun.end),
             }
         });
         dates.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end))
@@ -356,8 +355,7 @@ impl Feed<'_> {
     }
 
     fn lost(&self, span: Range<GroupTime>, resume: Cursor) -> Refusal {
-        let [from, until] = [span.start, span.end].map(|it| self.state.calendar.date_of(it));
-        Self::lost_between(from..until, resume)
+        Self::lost_between(self.state.calendar.dates_of(span), resume)
     }
 
     fn lost_between(dates: Range<WallTime>, resume: Cursor) -> Refusal {

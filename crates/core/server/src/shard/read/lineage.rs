@@ -10,12 +10,10 @@ use keys::WallTime;
 use wire::SessionId;
 
 use crate::{
-    Gap, Start,
+    Gap, Query, Start,
     messages::Inherited,
     shard::state::{State, session::Session},
 };
-
-const PAGE_REPORTS: u32 = 4096;
 
 /// The reports that a page is to hold, in a session that has `end` of them.
 pub(super) fn page_of(start: Start, limit: u32, end: u64) -> Range<u64> {
@@ -23,7 +21,7 @@ pub(super) fn page_of(start: Start, limit: u32, end: u64) -> Range<u64> {
         Start::From(seq) => seq.min(end),
         Start::Last(count) => end.saturating_sub(count),
     };
-    from..end.min(from + u64::from(limit.clamp(1, PAGE_REPORTS)))
+    from..end.min(from + u64::from(limit.clamp(1, Query::PAGE_REPORTS)))
 }
 
 /// What to ask the parent for, if that is where `seqs` begin. The session came with `inherited` reports.

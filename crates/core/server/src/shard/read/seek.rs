@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use directory::Piece;
 use keys::GroupTime;
 use wire::{SessionId, ShardId};
 
@@ -62,10 +63,11 @@ pub(super) fn seek(
         Some(_) => session.heard_by(),
         None => session.heard_by().min(GroupTime(until.0 - 1)),
     };
-    let flushes = timeline.flush_at(from)
-        ..memtable
-            .flushes_written()
-            .min(timeline.flush_after(last_wanted));
+    // If the span has no report, the answer is the first one beyond it. But a loss out there must not refuse the query.
+    let flushes_end = next_loss(id, timeline.flush_after(last_wanted), state)
+        .min(timeline.flush_after(session.heard_by()))
+        .min(memtable.flushes_written());
+    let flushes = timeline.flush_at(from)..flushes_end;
     if first > first_in_memory || inherited >= first_in_memory || flushes.is_empty() {
         return Sought::At(first);
     }
@@ -82,6 +84,18 @@ pub(super) fn seek(
         lookup,
         first_in_memory,
     }
+}
+
+/// The first flush, from `first` on, that may have lost some of a session's reports.
+fn next_loss(id: SessionId, first: u64, state: &State) -> u64 {
+    let parts = (state.manifest.segments_with_losses())
+        .filter(|it| it.lost.iter().any(|part| part == Piece::of(id)))
+        .map(|it| it.id.flushes());
+    let alone = (state.manifest.lost_reports_in(first..u64::MAX))
+        .filter(|it| it.lack.session == id)
+        .map(|it| it.flushes.clone());
+    let later = parts.chain(alone).filter(|it| it.end > first);
+    later.map(|it| it.start.max(first)).fold(u64::MAX, Ord::min)
 }
 
 /// How many of a session's reports are erased, if any of those could have position `from` or a later one.

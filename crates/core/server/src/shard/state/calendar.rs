@@ -89,6 +89,26 @@ impl Calendar {
         self.offset_at(position).date_at(position)
     }
 
+    /// From the least date within `positions` to the greatest. If the clocks stepped, those need not be at its ends.
+    pub fn dates_of(&self, positions: Range<GroupTime>) -> Range<WallTime> {
+        let passed = self.steps.partition_point(|it| it.0 <= positions.start);
+        let steps = self.steps[passed..]
+            .iter()
+            .take_while(|it| it.0 <= positions.end);
+        let around_steps = steps.flat_map(|&(at, offset)| {
+            // Group time may leap in a blackout, so the earlier offset says nothing of that.
+            let blackout = self.blackouts.iter().find(|it| it.end == at);
+            let last = blackout.map_or(at, |it| it.start.max(positions.start));
+            [
+                self.offset_at(GroupTime(at.0 - 1)).date_at(last),
+                offset.date_at(at),
+            ]
+        });
+        let first = self.date_of(positions.start);
+        (around_steps.chain([self.date_of(positions.end)]))
+            .fold(first..first, |all, it| all.start.min(it)..all.end.max(it))
+    }
+
     pub fn offset_at(&self, position: GroupTime) -> ClockOffset {
         let taken = self.steps.partition_point(|(from, _)| *from <= position);
         let step = self.steps[..taken].last();
@@ -352,5 +372,12 @@ mod tests {
                     .contains(&position)
             );
         }
+    }
+
+    /// Bugs 1105 and 1113.
+    #[test]
+    fn the_dates_of_some_positions_cover_both_sides_of_a_step_back() {
+        let dates = started_fast().dates_of(GroupTime(1_002_000)..GroupTime(1_008_000));
+        assert_eq!(dates, WallTime(105_000)..WallTime(1_005_000));
     }
 }

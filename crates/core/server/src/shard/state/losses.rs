@@ -76,7 +76,6 @@ impl State {
             positions.start.max(self.ledger.expire_before),
             positions.end,
         );
-        let [from, until] = [start, end].map(|it| self.calendar.date_of(it));
-        (start < end).then(|| Gap::of_prefix(shard.prefix(), from..until))
+        (start < end).then(|| Gap::of_prefix(shard.prefix(), self.calendar.dates_of(start..end)))
     }
 }

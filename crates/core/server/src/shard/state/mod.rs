@@ -272,11 +272,12 @@ impl State {
     /// Which reports one part of these flushes holds.
     pub fn gap(&self, shard: ShardId, part: Piece, flushes: Range<u64>) -> Gap {
         let (first_session, last_session) = part.sessions(shard).into_inner();
-        let [from, until] =
-            [flushes.start, flushes.end].map(|flush| match self.timeline.start_of(flush) {
-                GroupTime(0) => WallTime(0),
-                position => self.calendar.date_of(position),
-            });
+        let [start, end] = [flushes.start, flushes.end].map(|it| self.timeline.start_of(it));
+        let dates = self.calendar.dates_of(start..end);
+        let [from, until] = [(start, dates.start), (end, dates.end)].map(|it| match it {
+            (GroupTime(0), _) => WallTime(0),
+            (_, date) => date,
+        });
         Gap {
             first_session,
             last_session,

@@ -1,0 +1,121 @@
+//! The shortest run of a session's reports that has all those of a span of dates.
+//!
+//! Dates that have stepped back come more than once. The run goes from the first time that has a report to the last.
+
+use std::{collections::VecDeque, ops::Range};
+
+use api::{GroupTime, Start, WallTime};
+use server::{Page, Query, Report, Span};
+use wire::SessionId;
+
+use super::{caller::Caller, failure::Failure, reports::ask};
+
+pub struct DatedRun {
+    pub span: Span,
+    session: SessionId,
+    dates: Range<WallTime>,
+    /// Where the dates begin for the last time.
+    last_coming: GroupTime,
+    /// [`Page::kept_from`] and [`Page::erased`], if the dates also came before the run, among reports that have gone.
+    gone: Option<(u64, bool)>,
+}
+
+impl DatedRun {
+    /// The caller wants no report before number `from`.
+    pub async fn find(
+        caller: &Caller,
+        session: SessionId,
+        dates: Range<WallTime>,
+        from: u64,
+    ) -> Result<Self, Failure> {
+        let mut runs = VecDeque::<Span>::new();
+        loop {
+            let after = runs.back().map_or(GroupTime(0), |run| run.until);
+            let run = next_run(caller, session, &dates, after).await?;
+            let is_none = run.from >= run.until;
+            if !is_none || runs.is_empty() {
+                runs.push_back(run);
+            }
+            if is_none {
+                break;
+            }
+        }
+        // A run whose reports may have gone is not empty, since the caller must be told so.
+        let is_empty = |it: Page| it.kept_from.is_none() && it.reports.is_empty();
+        while runs.len() > 1 && is_empty(first_of(caller, session, runs[runs.len() - 1]).await?) {
+            runs.pop_back();
+        }
+        let mut gone = None;
+        while runs.len() > 1
+            && let page = first_of(caller, session, runs[0]).await?
+            && page.reports.is_empty()
+        {
+            let kept_from = page.kept_from.filter(|it| *it > from);
+            gone = kept_from.map(|it| (it, page.erased)).or(gone);
+            runs.pop_front();
+        }
+        let last = runs[runs.len() - 1];
+        Ok(Self {
+            span: Span {
+                until: last.until,
+                ..runs[0]
+            },
+            session,
+            dates,
+            last_coming: last.from,
+            gone,
+        })
+    }
+
+    /// Leaves in `page` only what belongs to the run, and ends it there.
+    pub async fn trim(&mut self, page: &mut Page, caller: &Caller) -> Result<(), Failure> {
+        // An end that was still to come has moved, if the clocks have stepped since.
+        let is_misplaced = |it: &Report| {
+            (self.last_coming..self.span.until).contains(&it.position)
+                && !self.dates.contains(&it.received)
+        };
+        if page.reports.iter().any(is_misplaced) {
+            self.span.until = next_run(caller, self.session, &self.dates, self.last_coming)
+                .await?
+                .until;
+        }
+        let beyond = page
+            .reports
+            .iter()
+            .find(|it| it.position >= self.span.until);
+        page.end = beyond.map_or(page.end, |report| report.seq);
+        page.reports.retain(|it| it.position >= self.span.from);
+        if let Some((first, erased)) = self.gone.take().filter(|_| page.kept_from.is_none()) {
+            (page.kept_from, page.erased) = (Some(first), erased);
+        }
+        Ok(())
+    }
+}
+
+async fn next_run(
+    caller: &Caller,
+    session: SessionId,
+    dates: &Range<WallTime>,
+    after: GroupTime,
+) -> Result<Span, Failure> {
+    let query = Query::Between {
+        session,
+        since: dates.start,
+        until: dates.end,
+        after,
+    };
+    ask(caller, query, 0).await
+}
+
+/// A page with the first report of `run` that is kept, if there is one.
+async fn first_of(caller: &Caller, session: SessionId, run: Span) -> Result<Page, Failure> {
+    let query = Query::Reports {
+        session,
+        start: Start::From(run.first),
+        limit: 1,
+    };
+    let mut page: Page = ask(caller, query, 0).await?;
+    page.reports
+        .retain(|it| (run.from..run.until).contains(&it.position));
+    Ok(page)
+}
