@@ -12,7 +12,6 @@ use directory::{CredentialList, Member, PrefixClaim, ServerId, Signed, Site, Sit
 use keys::{GroupTime, WallTime};
 use reqwest::{Method, RequestBuilder, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
-use tokio::runtime::{self, Runtime};
 use types::QueryKind;
 use wire::{SessionId, ShardId};
 
@@ -26,6 +25,7 @@ use crate::{
     feed,
     limiter::{Lane, Limiter, lane_of},
     names::Names,
+    runtime::Runtime,
     share::Share,
     vehicles::{VehiclePage, VehiclesQuery},
 };
@@ -84,16 +84,10 @@ impl Client {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("the settings are valid");
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("api-client")
-            .enable_all()
-            .build()
-            .expect("a thread can be started");
         let limiter = Arc::new(Limiter::new());
         Self {
             http,
-            runtime: Arc::new(runtime),
+            runtime: Arc::new(Runtime::new()),
             address: address.to_string().into(),
             fallbacks: Arc::default(),
             silences: Arc::default(),
@@ -125,7 +119,8 @@ impl Client {
         }
     }
 
-    /// Limits each call and its retries, from dialling to the answer's last byte.
+    /// Limits each call and its retries, from dialling to the answer's last byte. A page of the feed may take longer,
+    /// as on a narrow link, so long as it never pauses for this long.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
@@ -679,7 +674,7 @@ impl Client {
 
     fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
         self.runtime
-            .block_on(self.fetch_within(request, self.timeout))
+            .block_on(self.fetch_within(request, self.timeout, false))
     }
 
     /// Makes one of the calls that an overloaded group refuses.
@@ -699,7 +694,8 @@ impl Client {
         request: impl Fn() -> RequestBuilder,
         decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
-        let fetch = |time_left| self.fetch_within(request(), time_left);
+        let may_trickle = lane.0 == QueryKind::Feed;
+        let fetch = |time_left| self.fetch_within(request(), time_left, may_trickle);
         let body = self
             .limiter
             .read(&self.address, lane, self.timeout, self.is_patient, fetch)
@@ -711,6 +707,7 @@ impl Client {
         &self,
         request: RequestBuilder,
         timeout: Duration,
+        may_trickle: bool,
     ) -> Result<Bytes, Error> {
         let request = request.header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
@@ -719,13 +716,9 @@ impl Client {
             if let Some(chosen) = self.names.choose(&self.address, &self.http).await {
                 request.url_mut().set_ip_host(chosen.ip()).ok();
             }
-            let response = self.http.execute(request).await?;
-            Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
+            self.http.execute(request).await
         };
-        let exchanged = match tokio::time::timeout(timeout, exchange).await {
-            Ok(exchanged) => exchanged.map_err(io::Error::other),
-            Err(_) => Err(io::Error::other("operation timed out")),
-        };
+        let exchanged = receive(exchange, timeout, may_trickle.then_some(self.timeout)).await;
         let exchanged = exchanged.inspect_err(|_| self.names.forget(&self.address));
         let (status, body) = exchanged.map_err(|error| match root_cause(&error) {
             // TLS refuses such a certificate, often with nothing but a closed connection.
@@ -753,6 +746,36 @@ impl Client {
             status: status.as_u16(),
             message,
         })
+    }
+}
+
+/// The whole of a response. With a `longest_pause`, each piece of its body allows that much more time.
+async fn receive(
+    response: impl Future<Output = reqwest::Result<reqwest::Response>>,
+    timeout: Duration,
+    longest_pause: Option<Duration>,
+) -> io::Result<(reqwest::StatusCode, Bytes)> {
+    let began = Instant::now();
+    let mut response = within(timeout, response).await?;
+    let status = response.status();
+    let Some(pause) = longest_pause else {
+        let time_left = timeout.saturating_sub(began.elapsed());
+        return Ok((status, within(time_left, response.bytes()).await?));
+    };
+    let mut pieces = Vec::new();
+    while let Some(piece) = within(pause, response.chunk()).await? {
+        pieces.push(piece);
+    }
+    Ok((status, pieces.concat().into()))
+}
+
+async fn within<T>(
+    timeout: Duration,
+    step: impl Future<Output = reqwest::Result<T>>,
+) -> io::Result<T> {
+    match tokio::time::timeout(timeout, step).await {
+        Ok(outcome) => outcome.map_err(io::Error::other),
+        Err(_) => Err(io::Error::other("operation timed out")),
     }
 }
 

@@ -21,6 +21,7 @@ pub mod gateway;
 mod limiter;
 mod names;
 mod outcome;
+mod runtime;
 mod scope;
 pub mod share;
 mod trust;
