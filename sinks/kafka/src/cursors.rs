@@ -10,10 +10,12 @@ use rdkafka::{
     metadata::Metadata,
 };
 
-use crate::{TIMEOUT, failure::Permanent};
+use crate::{TIMEOUT, failure::Permanent, topics};
 
 /// The key of the record that holds them. Compaction keeps the latest.
 pub const KEY: &str = "cursors";
+/// The key of the record with the id of the sink that has the lane.
+pub const TAKEOVER_KEY: &str = "taken over";
 /// The newest segment is never compacted, and a helper reads all of it as it starts.
 const SEGMENT_BYTES: &str = "16777216";
 const ENOUGH_REPLICAS: usize = 3;
@@ -52,7 +54,8 @@ impl CursorLog<'_> {
                     self.topic
                 ))
             );
-            return Ok(());
+            topics::ensure_partitions(self.topic, &known, partitions)?;
+            return topics::ensure_compacted(self.topic, &admin);
         }
         // A broker's defaults are one replica, and an acknowledgement from one.
         let in_sync = if replicas >= ENOUGH_REPLICAS {
@@ -77,17 +80,11 @@ impl CursorLog<'_> {
     /// The partition's end would not do for a mark. It stops short of a transaction whose outcome has yet to
     /// reach the partition, and that one may have been committed.
     pub fn read_up_to(&self, mark: i64, settings: &ClientConfig) -> anyhow::Result<String> {
-        let consumer: BaseConsumer = settings
-            .clone()
-            // librdkafka insists on a group, which is never joined.
-            .set("group.id", self.topic)
-            .set("enable.auto.commit", "false")
+        let mut settings = settings.clone();
+        settings
             .set("enable.partition.eof", "false")
-            .set("isolation.level", "read_committed")
-            .create()?;
-        let mut start = TopicPartitionList::new();
-        start.add_partition_offset(self.topic, self.partition, Offset::Beginning)?;
-        consumer.assign(&start)?;
+            .set("isolation.level", "read_committed");
+        let consumer = self.consumer(settings)?;
         let mut cursors = String::new();
         loop {
             let silent = || format!("cannot read the cursors from {}", self.topic);
@@ -98,5 +95,47 @@ impl CursorLog<'_> {
                 cursors = str::from_utf8(record.payload().unwrap_or_default())?.to_owned();
             }
         }
+    }
+
+    /// A sink that was cut off from the brokers has missed being fenced. To take the lane again would stop its successor.
+    pub fn ensure_not_taken_from(&self, sink: &str, settings: &ClientConfig) -> anyhow::Result<()> {
+        let mut settings = settings.clone();
+        // An open transaction would hide all that follows it.
+        settings
+            .set("enable.partition.eof", "true")
+            .set("isolation.level", "read_uncommitted");
+        let consumer = self.consumer(settings)?;
+        let (sink, mut has_seen_ours, mut is_taken) = (sink.as_bytes(), false, false);
+        loop {
+            let silent = || format!("cannot read {}", self.topic);
+            let record = match consumer.poll(TIMEOUT).with_context(silent)? {
+                Err(KafkaError::PartitionEOF(_)) => break,
+                record => record?,
+            };
+            if record.key() == Some(TAKEOVER_KEY.as_bytes()) {
+                let taker = record.payload().unwrap_or_default();
+                has_seen_ours |= taker == sink;
+                // If our record has gone, it was compacted under a successor's, or lost after a predecessor's.
+                is_taken = taker != sink && (has_seen_ours || taker > sink);
+            }
+        }
+        ensure!(
+            !is_taken,
+            Permanent("another sink has taken over this lane".into())
+        );
+        Ok(())
+    }
+
+    /// At the start of the lane's partition.
+    fn consumer(&self, mut settings: ClientConfig) -> anyhow::Result<BaseConsumer> {
+        let consumer: BaseConsumer = settings
+            // librdkafka insists on a group, which is never joined.
+            .set("group.id", self.topic)
+            .set("enable.auto.commit", "false")
+            .create()?;
+        let mut start = TopicPartitionList::new();
+        start.add_partition_offset(self.topic, self.partition, Offset::Beginning)?;
+        consumer.assign(&start)?;
+        Ok(consumer)
     }
 }

@@ -7,9 +7,12 @@
 //!
 //! It recovers from nothing itself. It exits, and a new helper learns from Kafka what was committed.
 //! The sink sets `WRENFIELD_LANE_HAS_RUN` once a helper has been ready, which shows that both topics were there.
+//! `WRENFIELD_SINK` is the sink's id, and those of later sinks sort later. It sets `WRENFIELD_SINK_HAS_HAD_LANE` once a
+//! helper of this very lane has been ready.
 
 mod cursors;
 mod failure;
+mod topics;
 mod transactions;
 
 use std::{
@@ -45,6 +48,8 @@ struct Arguments {
     lanes: i32,
     #[arg(long)]
     properties: Option<PathBuf>,
+    #[arg(long)]
+    begin_again: bool,
 }
 
 fn main() {
@@ -67,9 +72,16 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
         // To make it again would have every report delivered again.
         transactions.ensure_exists(log.topic, has_run)?;
     } else {
+        if !arguments.begin_again {
+            topics::ensure_no_cursors_are_lost(&arguments.topic, log.topic, &settings)?;
+        }
         log.create(&settings, arguments.lanes, replicas)?;
     }
-    let mark = transactions.take_over()?;
+    let sink = env::var("WRENFIELD_SINK").unwrap_or_default();
+    if env::var_os("WRENFIELD_SINK_HAS_HAD_LANE").is_some() {
+        log.ensure_not_taken_from(&sink, &settings)?;
+    }
+    let mark = transactions.take_over(&sink)?;
     println!("ready {}", log.read_up_to(mark, &settings)?);
 
     let (mut input, mut line) = (

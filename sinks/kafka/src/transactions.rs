@@ -108,11 +108,11 @@ impl<'a> Transactions<'a> {
 
     /// Fences the lane's last producer, and settles its open transaction. Gives the offset of a record that comes
     /// after all that it ever committed.
-    pub fn take_over(&mut self) -> anyhow::Result<i64> {
+    pub fn take_over(&mut self, sink: &str) -> anyhow::Result<i64> {
         self.producer.init_transactions(TIMEOUT)?;
         let listener = self.producer.context();
         listener.has_producer_id.store(true, SeqCst);
-        self.commit_with("taken over", "")?;
+        self.commit_with(cursors::TAKEOVER_KEY, sink)?;
         let mark = self.producer.context().mark.get();
         let mark = *mark.expect("a record that has been committed has been delivered");
         // A broker may answer a repeated request without saying where the record went.

@@ -28,6 +28,8 @@ const SCHEMA: &str = "message report {
 
 /// What DuckDB gives to each of its threads. It is all that is held in memory.
 const ROW_GROUP_ROWS: usize = 122_880;
+/// Long payloads end a row group sooner.
+const ROW_GROUP_PAYLOAD_BYTES: usize = 32 << 20;
 
 pub struct Export<W: Write + Send> {
     parquet: SerializedFileWriter<W>,
@@ -39,6 +41,7 @@ pub struct Export<W: Write + Send> {
     received_ms: Vec<i64>,
     made_ms: Vec<i64>,
     payloads: Vec<ByteArray>,
+    payload_bytes: usize,
     flags: Vec<bool>,
 }
 
@@ -65,6 +68,7 @@ impl<W: Write + Send> Export<W> {
             received_ms: vec![],
             made_ms: vec![],
             payloads: vec![],
+            payload_bytes: 0,
             flags: vec![],
         })
     }
@@ -75,7 +79,7 @@ impl<W: Write + Send> Export<W> {
         name: Option<&str>,
         seq: u64,
         [made_ms, received_ms]: [u64; 2],
-        payload: bytes::Bytes,
+        payload: &[u8],
         perhaps_incomplete: bool,
     ) -> Result<()> {
         self.sessions.push(session.to_string().into_bytes().into());
@@ -84,9 +88,11 @@ impl<W: Write + Send> Export<W> {
         self.seqs.push(seq.cast_signed());
         self.received_ms.push(received_ms.cast_signed());
         self.made_ms.push(made_ms.cast_signed());
-        self.payloads.push(payload.into());
+        // A copy, since a slice would keep its whole page in memory.
+        self.payloads.push(payload.to_vec().into());
+        self.payload_bytes += payload.len();
         self.flags.push(perhaps_incomplete);
-        if self.seqs.len() == ROW_GROUP_ROWS {
+        if self.seqs.len() == ROW_GROUP_ROWS || self.payload_bytes >= ROW_GROUP_PAYLOAD_BYTES {
             self.write_row_group()
         } else {
             Ok(())
@@ -111,6 +117,7 @@ impl<W: Write + Send> Export<W> {
         write_column::<ByteArrayType, _>(&mut row_group, &mut self.sessions, None)?;
         write_column::<ByteArrayType, _>(&mut row_group, &mut self.names, Some(&self.name_levels))?;
         self.name_levels.clear();
+        self.payload_bytes = 0;
         write_column::<Int64Type, _>(&mut row_group, &mut self.seqs, None)?;
         write_column::<Int64Type, _>(&mut row_group, &mut self.received_ms, None)?;
         write_column::<ByteArrayType, _>(&mut row_group, &mut self.payloads, None)?;

@@ -1,7 +1,8 @@
 //! The file in which `feed --cursors` keeps its place.
 //!
 //! It has one cursor a line. A reader of only some shards adds a line like `roots 0 1 2`, with all the roots that it
-//! knows of. Several such files, end to end, are one too, which is how readers change their shares.
+//! knows of. A reader of only some vehicles adds its [`Reach`].
+//! Several such files, end to end, are one too, which is how readers change their shares.
 
 use std::{
     collections::BTreeSet,
@@ -15,7 +16,7 @@ use api::Cursor;
 use authority::AtomicFile;
 use wire::ShardId;
 
-use crate::selection::Saved;
+use crate::{reach::Reach, selection::Saved};
 
 const ROOTS: &str = "roots";
 
@@ -54,6 +55,9 @@ impl CursorFile {
             let roots = String::from_iter(saved.roots.iter().map(|it| format!(" {it}")));
             writeln!(draft, "{ROOTS}{roots}")?;
         }
+        for reach in &saved.reaches {
+            writeln!(draft, "{reach}")?;
+        }
         Ok(draft.commit()?)
     }
 }
@@ -70,6 +74,8 @@ fn parse(text: &str) -> anyhow::Result<Saved> {
             let roots: Result<BTreeSet<_>, _> = roots.collect();
             let roots = roots.context("its line of roots is not like `roots 0 1 2`")?;
             known_to_all = Some(known_to_all.as_ref().unwrap_or(&roots) & &roots);
+        } else if let Some(reach) = Reach::parse(line) {
+            saved.reaches.push(reach?);
         } else {
             let cursor: Cursor = line.parse()?;
             saved.cursors.insert(cursor.shard, cursor);

@@ -4,13 +4,15 @@
 //! pipe proves nothing: the reports may be in the pipe, or in the reader's memory, when it dies.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write},
     os::{fd::AsFd, unix::fs::FileExt},
     process::{Child, Command, Stdio},
 };
 
 use anyhow::{Context, ensure};
+
+use crate::rotated_file::RotatedFile;
 
 /// `PIPE_BUF` on Linux: a pipe takes a write of up to this much whole, or not at all. A line has under 2,000 bytes.
 const ATOMIC_WRITE_BYTES: usize = 4096;
@@ -19,7 +21,9 @@ pub enum Delivery {
     /// Standard output is a pipe, a terminal or the like, which can confirm nothing.
     Stream(File),
     /// Standard output is a file, and syncing it confirms what has been written.
-    File(File),
+    File(RotatedFile),
+    /// Likewise, but it had no path that we could see, so there is none to watch.
+    UnnamedFile(File),
     /// A shell command is run for each batch, and confirms it by exiting with status 0.
     Command {
         line: String,
@@ -49,7 +53,12 @@ impl Delivery {
         {
             out.write_all(b"\n")?;
         }
-        Ok(Self::File(out))
+        let path = fs::read_link("/proc/self/fd/1").unwrap_or_default();
+        let named = RotatedFile::already_open(out.try_clone()?, path);
+        Ok(match named.is_in_place() {
+            true => Self::File(named),
+            false => Self::UnnamedFile(out),
+        })
     }
 
     pub fn can_confirm(&self) -> bool {
@@ -60,7 +69,8 @@ impl Delivery {
         match self {
             _ if lines.is_empty() => Ok(()),
             Self::Stream(out) => Ok(write_whole_lines(out, lines)?),
-            Self::File(out) => Ok(out.write_all(lines)?),
+            Self::File(out) => out.append(lines).with_context(|| unwritten(out)),
+            Self::UnnamedFile(out) => Ok(out.write_all(lines)?),
             Self::Command { line, running } => {
                 let child = match running {
                     Some(child) => child,
@@ -78,7 +88,8 @@ impl Delivery {
     pub fn confirm(&mut self) -> anyhow::Result<bool> {
         match self {
             Self::Stream(_) => return Ok(false),
-            Self::File(out) => out.sync_data().context("cannot sync the output")?,
+            Self::File(out) => out.sync().with_context(|| unwritten(out))?,
+            Self::UnnamedFile(out) => out.sync_data().context("cannot sync the output")?,
             Self::Command { line, running } => {
                 // Waiting closes its input first.
                 if let Some(status) = running.take().map(|mut child| child.wait()).transpose()? {
@@ -91,6 +102,10 @@ impl Delivery {
 }
 
 const RERUN: &str = "no cursor has passed that batch, so the next run gives it again";
+
+fn unwritten(file: &RotatedFile) -> String {
+    format!("cannot write {}; {RERUN}", file.path().display())
+}
 
 /// If we are killed, the reader sees an ordinary end of its input, so that must never come within a line.
 fn write_whole_lines(pipe: &mut impl Write, mut lines: &[u8]) -> io::Result<()> {

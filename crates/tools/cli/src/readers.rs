@@ -3,7 +3,8 @@
 //! Reading begins at the roots. A thread that comes to a split starts one for each child, and ends.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
+    io::{self, Write},
     sync::{
         Arc, Once,
         mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
@@ -14,7 +15,7 @@ use std::{
 
 use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime, feed::FeedQuery};
 use directory::{Layout, LogId};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use crate::{
     group::Group,
@@ -27,6 +28,7 @@ const MAX_PAGES_WAITING: usize = 16;
 /// How long a reader that has caught up waits before it asks again.
 const REST: Duration = Duration::from_millis(100);
 const LOOK_FOR_ROOTS_EVERY: Duration = Duration::from_secs(5);
+const LOOK_FOR_AN_OBJECT_EVERY: Duration = Duration::from_secs(10);
 
 pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyhow::Result<()> {
     let is_in_order = until.is_none_or(|until| until > since.unwrap_or_default());
@@ -61,6 +63,7 @@ impl Selection {
             group: group.clone(),
             until,
             skip_lost: self.skip_lost,
+            may_pass_expired: starts.may_pass_expired,
             pages: sender,
             note_of_expiry: Arc::new(Once::new()),
             note_of_alarms: Arc::new(Once::new()),
@@ -92,6 +95,7 @@ struct Reader {
     group: Group,
     until: Until,
     skip_lost: bool,
+    may_pass_expired: bool,
     pages: SyncSender<anyhow::Result<FeedPage>>,
     note_of_expiry: Arc<Once>,
     note_of_alarms: Arc<Once>,
@@ -148,12 +152,39 @@ impl Reader {
 
     fn ask<T>(
         &mut self,
-        call: impl FnMut(&api::Client) -> Result<T, api::Error>,
+        mut call: impl FnMut(&api::Client) -> Result<T, api::Error>,
     ) -> anyhow::Result<T> {
-        match self.until {
-            Until::Now | Until::Date(_) => self.group.ask(call),
-            Until::Stopped => self.group.insist(call),
+        if self.until != Until::Stopped {
+            return self.group.ask(call);
         }
+        loop {
+            match self.group.insist(&mut call) {
+                // The object will be put back, or else given up, which is another refusal.
+                Err(error)
+                    if matches!(refusal_in(&error), Some(Refusal::ArchiveDamaged { .. })) =>
+                {
+                    writeln!(io::stderr(), "still trying: {error}").ok();
+                    thread::sleep(LOOK_FOR_AN_OBJECT_EVERY);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired. This gives an
+    /// empty page whose cursor stays where history starts now. It needs no disk and no store.
+    fn pin_the_oldest(&mut self, oldest: Cursor) -> anyhow::Result<FeedPage> {
+        let beyond_all = Cursor::new(oldest.shard, GroupTime(u64::MAX));
+        let page = self.ask(|server| server.feed(beyond_all))?;
+        let next = match page.history_starts {
+            WallTime(0) => Cursor::new(oldest.shard, oldest.from.max(GroupTime(1))),
+            date => Cursor::since(oldest.shard, date),
+        };
+        Ok(FeedPage {
+            next,
+            children: None,
+            ..page
+        })
     }
 
     fn read(&mut self, mut cursor: Cursor) -> anyhow::Result<()> {
@@ -170,6 +201,7 @@ impl Reader {
             },
             page_bytes: None,
         };
+        let mut given = Given::default();
         // Even a shard with nothing new is asked once. It may have a loss to tell of, or a better cursor to give.
         loop {
             let skip_lost = self.skip_lost;
@@ -181,9 +213,25 @@ impl Reader {
                 answer => answer.map(Ok),
             };
             // Asking the group costs a second call, to check on the server first.
-            let page = match fetch(&self.group.last_to_answer()).or_else(|_| self.ask(fetch))? {
-                Ok(page) => page,
-                Err((gap, resume)) => {
+            let at_once = fetch(&self.group.last_to_answer());
+            if at_once.is_err() && cursor.wants_oldest() {
+                let pinned = self.pin_the_oldest(cursor)?;
+                self.pages.send(Ok(pinned)).ok();
+            }
+            let mut page = match at_once.or_else(|_| self.ask(fetch)) {
+                Ok(Ok(page)) => page,
+                Err(error)
+                    if self.may_pass_expired
+                        && matches!(refusal_in(&error), Some(Refusal::Expired { .. })) =>
+                {
+                    eprintln!(
+                        "note: some reports of shard {shard} have just expired, so this goes on with the oldest that are kept"
+                    );
+                    (cursor.since, cursor.partly_read) = (Some(WallTime(0)), None);
+                    continue;
+                }
+                Err(error) => return Err(error),
+                Ok(Err((gap, resume))) => {
                     eprintln!(
                         "shard {shard}: skipping {}, which were abandoned",
                         reports_in(&gap)
@@ -209,6 +257,9 @@ impl Reader {
                 });
             }
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
+            if self.may_pass_expired {
+                given.drop_repeats(&mut page);
+            }
             let children = page.children.clone();
             cursor = page.next;
             if self.pages.send(Ok(page)).is_err() {
@@ -224,5 +275,23 @@ impl Reader {
             }
         }
         Ok(())
+    }
+}
+
+fn refusal_in(error: &anyhow::Error) -> Option<&Refusal> {
+    match error.downcast_ref() {
+        Some(api::Error::Refused(refusal)) => Some(refusal),
+        _ => None,
+    }
+}
+
+/// The last report that each of a shard's sessions has given. To go on after an expiry is to read part of a segment again.
+#[derive(Default)]
+struct Given(HashMap<SessionId, u64>);
+
+impl Given {
+    fn drop_repeats(&mut self, page: &mut FeedPage) {
+        (page.reports).retain(|it| Some(&it.seq) > self.0.get(&it.session));
+        (self.0).extend(page.reports.iter().map(|it| (it.session, it.seq)));
     }
 }

@@ -13,7 +13,7 @@ use api::{
 use directory::{Bucket, Layout, Phase};
 use wire::ShardId;
 
-use crate::{group::Group, text, times::moment};
+use crate::{group::Group, reach::Reach, text, times::moment};
 
 const HOW_TO_SHARE: &str = "stop every reader, join their cursor files with `cat`, and start each with a copy of the \
                             result and its own --share, such as 1/2 and 2/2";
@@ -55,6 +55,27 @@ pub struct Saved {
     pub roots: BTreeSet<ShardId>,
     /// A share that had no roots then has no cursors to show this.
     pub has_run: bool,
+    /// Several, if files were joined.
+    pub reaches: Vec<Reach>,
+}
+
+impl Saved {
+    /// Notes which vehicles the run from `starts` reads. Unless it may `skip_earlier`, it fails if it would miss reports of one.
+    pub fn take_scope(
+        &mut self,
+        scope: &api::Scope,
+        starts: &Starts,
+        skip_earlier: bool,
+    ) -> anyhow::Result<()> {
+        ensure!(
+            skip_earlier || !self.reaches.iter().any(|it| it.is_widened_by(scope)),
+            "these credentials reach more vehicles than before, and the cursors have passed over their earlier reports. \
+             Run once with --skip-earlier, and then fetch those with `wrenfield query`. Or begin again with new cursors"
+        );
+        let prefixes = starts.cursors.iter().map(|it| it.shard.prefix());
+        self.reaches = Vec::from_iter(Reach::of(scope, prefixes, &self.reaches));
+        Ok(())
+    }
 }
 
 /// Where a run begins.
@@ -62,6 +83,8 @@ pub struct Starts {
     pub cursors: Vec<Cursor>,
     /// The roots that it reads, and those that it is meant to leave out. Any other is new.
     pub roots: BTreeSet<ShardId>,
+    /// Whether it wants only what is kept, and so goes on if reports expire before it comes to them.
+    pub may_pass_expired: bool,
 }
 
 impl Selection {
@@ -168,7 +191,11 @@ impl Selection {
                 .chain(self.leave_out.iter().copied().map(ShardId)),
         );
         roots.extend(chosen.iter().map(|it| it.prefix().root()));
-        Ok(Starts { cursors, roots })
+        Ok(Starts {
+            cursors,
+            roots,
+            may_pass_expired: false,
+        })
     }
 }
 

@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use api::WallTime;
 use chrono::{DateTime, SecondsFormat};
 
-/// From 1973 to 5138. A present date in seconds or in microseconds is outside it, and so is a bare year.
-const PLAUSIBLE_MS: Range<u64> = 100_000_000_000..100_000_000_000_000;
+/// Thirteen digits, or 2001 to 2286. A present date in seconds or in microseconds is outside it, and so is one like 20270104160009.
+const PLAUSIBLE_MS: Range<u64> = 1_000_000_000_000..10_000_000_000_000;
 
 /// An RFC 3339 time, milliseconds since 1970, or a span before now.
 pub fn moment(text: &str) -> anyhow::Result<WallTime> {
@@ -114,6 +114,8 @@ mod tests {
             "2027-01-04T16:00:09.25Z and more",
             "2027-01-04",
             "2027",
+            "202701041600",
+            "20270104160009",
             "1799078409",
             "1799078409250000",
             "1 5min",

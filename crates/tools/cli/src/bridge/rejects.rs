@@ -2,28 +2,27 @@
 //! sending any, and to drop it would lose it.
 
 use std::{
-    fs::{self, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::Context;
 use api::gateway::Payload;
 
 use super::Message;
-use crate::{text::count, times};
+use crate::{rotated_file::RotatedFile, text::count, times};
 
 pub struct Rejects {
-    path: PathBuf,
+    file: RotatedFile,
     unwritten: Vec<(serde_json::Value, &'static str)>,
 }
 
 impl Rejects {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let file =
+            RotatedFile::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Self {
-            path: path.into(),
+            file,
             unwritten: Vec::new(),
         })
     }
@@ -43,9 +42,14 @@ impl Rejects {
         let Some(&(_, why)) = self.unwritten.first() else {
             return Ok(());
         };
-        let (messages, path) = (count(self.unwritten.len(), "message"), self.path.display());
+        let messages = count(self.unwritten.len(), "message");
         let lines = String::from_iter(self.unwritten.drain(..).map(|it| format!("{}\n", it.0)));
-        append(&self.path, &lines).with_context(|| format!("cannot write {path}"))?;
+        let saved = self
+            .file
+            .append(lines.as_bytes())
+            .and_then(|()| self.file.sync());
+        let path = self.file.path().display();
+        saved.with_context(|| format!("cannot write {path}"))?;
         writeln!(
             io::stderr(),
             "set {messages} aside in {path}, the first because {why}"
@@ -55,36 +59,10 @@ impl Rejects {
     }
 }
 
-/// An operator may move or delete the file at any moment, so lines count only if `path` still names it once they are synced.
-fn append(path: &Path, lines: &str) -> io::Result<()> {
-    let identity = |it: fs::Metadata| (it.dev(), it.ino());
-    loop {
-        let mut file = open(path)?;
-        file.write_all(lines.as_bytes())?;
-        file.sync_data()?;
-        if fs::metadata(path).ok().map(identity) == Some(identity(file.metadata()?)) {
-            return Ok(());
-        }
-    }
-}
-
-fn open(path: &Path) -> io::Result<File> {
-    let mut options = OpenOptions::new();
-    let mut file = (options.read(true).append(true).create(true).mode(0o600)).open(path)?;
-    // A crash may have cut the last line short. That message was not acknowledged, so it comes again.
-    let mut last = *b"\n";
-    if let Some(at) = file.metadata()?.len().checked_sub(1) {
-        file.read_exact_at(&mut last, at)?;
-    }
-    if last != *b"\n" {
-        file.write_all(b"\n")?;
-    }
-    File::open(path.with_file_name("."))?.sync_all()?;
-    Ok(file)
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -40,12 +40,14 @@ impl Export {
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
         let layout = self.selection.layout(&mut group, Until::Now, None)?;
-        let starts = self.selection.starts(&layout, &Saved::default())?;
-        // A report is never made after it is received, but may be long before.
-        let until = self
-            .until
-            .filter(|_| !self.made)
-            .map_or(Until::Now, Until::Date);
+        let mut starts = self.selection.starts(&layout, &Saved::default())?;
+        starts.may_pass_expired = self.selection.since.is_none();
+        let until = match self.until {
+            None => Until::Now,
+            // A report may be received any time after it was made. A read with no date would not be told of a lost span.
+            Some(_) if self.made => Until::Date(api::WallTime(u64::MAX)),
+            Some(date) => Until::Date(date),
+        };
         let pages = self.selection.read(&group, &layout, &starts, until);
         let (mut has_alarms, mut follows_loss) = (false, None);
         for page in &pages.receiver {
@@ -63,14 +65,13 @@ impl Export {
                 if Some(date) < self.selection.since || self.until.is_some_and(|it| date >= it) {
                     continue;
                 }
-                let (name, payload) = (page.name_of(session), reports.0.slice_ref(report.payload));
                 let is_flagged = page.is_perhaps_incomplete(session);
                 export.push(
                     session,
-                    name,
+                    page.name_of(session),
                     report.seq,
                     [made.0, received.0],
-                    payload,
+                    report.payload,
                     is_flagged,
                 )?;
                 exported += 1;

@@ -42,6 +42,11 @@ pub struct Feed {
     // ends. Turn it on for a consumer that runs all the time. See journal/feed-delivery.md.
     #[arg(long, short)]
     follow: bool,
+    /// Go on though the credentials have been given more vehicles, whose earlier reports the cursors have passed
+    // Off by default, since those reports are then never given. Turn it on for one run, after that refusal. See
+    // journal/bug-923-cursors-skipped-a-vehicle-that-was-added.md.
+    #[arg(long)]
+    skip_earlier: bool,
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -79,6 +84,7 @@ impl Feed {
         let saved = self.cursors.is_some().then_some(&progress.confirmed);
         let layout = self.selection.layout(&mut group, until, saved)?;
         let starts = self.selection.starts(&layout, &progress.confirmed)?;
+        (progress.confirmed).take_scope(group.scope(), &starts, self.skip_earlier)?;
         progress.begin(&self.selection, &starts)?;
         if self.follow {
             group.watch_members();

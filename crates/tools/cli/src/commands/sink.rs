@@ -22,7 +22,7 @@ use crate::{
     group::Target,
     signals::{LOOK_FOR_SIGNALS_EVERY, stop_on_signals},
     sink::{self, find_helper},
-    times::moment,
+    times::{self, moment},
 };
 
 /// For the lanes to end their transactions. One that is left open holds up consumers until the broker ends it.
@@ -78,6 +78,16 @@ struct Kafka {
     // journal/bug-047-the-feed-skipped-after-an-unsafe-recovery.md.
     #[arg(long)]
     skip_lost: bool,
+    /// Go on though the credentials have been given more vehicles, whose earlier reports the cursors have passed
+    // Off by default, since those reports are then never given. Turn it on for one run, after that refusal. See
+    // journal/bug-923-cursors-skipped-a-vehicle-that-was-added.md.
+    #[arg(long)]
+    skip_earlier: bool,
+    /// Start with no cursors though the topic has records, and so perhaps deliver some reports a second time
+    // Off by default, since cursors that were lost would have every report repeated. Turn it on for one run, after that
+    // refusal. See journal/bug-929-a-sink-without-cursors-repeated-every-report.md.
+    #[arg(long)]
+    begin_again: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -102,6 +112,7 @@ impl Kafka {
                 helper,
                 since: self.since,
                 skip_lost: self.skip_lost,
+                skip_earlier: self.skip_earlier,
             };
             let (stop, ended) = (stop.clone(), ended.clone());
             thread::spawn(move || {
@@ -145,6 +156,9 @@ impl Kafka {
             .args(["--brokers", &self.brokers, "--topic", &self.topic])
             .args(["--cursor-topic", &cursor_topic])
             .args([format!("--lane={lane}"), format!("--lanes={}", Lane::COUNT)]);
+        command.args(self.begin_again.then_some("--begin-again"));
+        let id = format!("{:016}-{:016x}", times::now().0, rand::random::<u64>());
+        command.env("WRENFIELD_SINK", id);
         if let Some(file) = &self.properties {
             command.arg("--properties").arg(file);
         }

@@ -56,7 +56,7 @@ pub struct Vehicles {
     without_given_up: bool,
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
     /// {seq, received_ms, made_ms (if earlier), payload (base64)}, or `missing`: expired, erased, lost or unavailable.
-    /// --newest adds `newest` as well. A flagged vehicle
+    /// --newest adds `newest` or `newest_missing` as well. A flagged vehicle
     /// has `perhaps_incomplete`, and `alarm`: {found, acknowledged, raised_ms}
     // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
     // form more easily. Turn it on in scripts. See journal/latest-reports.md.
@@ -146,7 +146,10 @@ impl Vehicles {
                 page.vehicles
                     .retain(|it| it.perhaps_incomplete || !self.flagged);
                 for vehicle in page.vehicles.iter_mut().filter(|_| self.newest) {
-                    vehicle.newest = vehicle.newest.take().or_else(|| vehicle.latest.clone());
+                    if vehicle.newest.is_none() && vehicle.newest_missing.is_none() {
+                        (vehicle.newest, vehicle.newest_missing) =
+                            (vehicle.latest.clone(), vehicle.missing);
+                    }
                 }
                 self.lines(&page.vehicles)
             });
@@ -166,7 +169,10 @@ impl Vehicles {
                 false => lines.extend(for_people(vehicle, self.newest).as_bytes()),
             }
         }
-        let is_unread = |it: &&ListedVehicle| it.missing == Some(Missing::Unavailable);
+        let is_unread = |it: &&ListedVehicle| {
+            it.missing == Some(Missing::Unavailable)
+                || self.newest && it.newest_missing == Some(Missing::Unavailable)
+        };
         Ok((lines, vehicles.iter().filter(is_unread).count()))
     }
 }
@@ -183,11 +189,11 @@ fn for_people(vehicle: &ListedVehicle, wants_newest: bool) -> String {
     };
     let heard = vehicle.last_heard_ms.map_or("-".into(), text);
     let shown = if wants_newest {
-        &vehicle.newest
+        (&vehicle.newest, vehicle.newest_missing)
     } else {
-        &vehicle.latest
+        (&vehicle.latest, vehicle.missing)
     };
-    let latest = match (shown, vehicle.missing) {
+    let latest = match shown {
         (Some(report), _) => match report.made.filter(|it| it.0 + STALE_MS < report.received.0) {
             Some(made) => format!("(made {}) {}", text(made), excerpt(report)),
             None => excerpt(report),

@@ -410,7 +410,9 @@ impl Group {
         loop {
             untried -= 1;
             let server = &self.servers[0];
-            let answer = match server.with_timeout(PROBE_TIMEOUT).health() {
+            let health = server.with_timeout(PROBE_TIMEOUT).health();
+            let is_cut_off = matches!(health, Ok(Health::CutOff));
+            let answer = match health {
                 Ok(Health::Removed | Health::Stopping) if untried > 0 => None,
                 probed => Some(probed.and_then(|_| call(server))),
             };
@@ -430,9 +432,27 @@ impl Group {
             };
             self.servers.rotate_left(1);
             if let Some(setback) = setback {
+                if is_cut_off && untried > 0 {
+                    self.move_on_to_one_in_touch();
+                }
                 return Ok(Err(setback));
             }
         }
+    }
+
+    /// A server that is cut off takes seconds to refuse a call. So would its neighbours in the list, which share its site.
+    fn move_on_to_one_in_touch(&mut self) {
+        let are_in_touch = at_once(&self.servers, |server| {
+            let health = server.with_timeout(PROBE_TIMEOUT).health();
+            health.is_ok_and(|it| {
+                !matches!(
+                    it,
+                    Health::CutOff | Health::NoTime | Health::Removed | Health::Stopping
+                )
+            })
+        });
+        let first = are_in_touch.iter().position(|it| *it);
+        self.servers.rotate_left(first.unwrap_or(0));
     }
 
     /// Probes all `count` servers that follow the first at once, and puts those that answer ahead of the rest. Returns

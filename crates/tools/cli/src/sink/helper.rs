@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use api::{Cursor, FeedPage, feed::FeedReport};
 
-use crate::local::die_with_this_process;
+use crate::{local::die_with_this_process, reach::Reach, selection::Saved};
 
 /// `EX_TEMPFAIL`, from sysexits.h.
 const TRY_AGAIN: i32 = 75;
@@ -48,8 +48,8 @@ pub struct Helper {
 }
 
 impl Helper {
-    /// Takes over the lane. Gives its cursors too, unless it has never committed any.
-    pub fn start(command: &mut Command) -> anyhow::Result<(Self, Option<Vec<Cursor>>)> {
+    /// Takes over the lane. Gives what it last committed, too.
+    pub fn start(command: &mut Command) -> anyhow::Result<(Self, Saved)> {
         let had_run = HAS_RUN.load(Ordering::Relaxed);
         command.envs(had_run.then_some(("WRENFIELD_LANE_HAS_RUN", "1")));
         let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
@@ -67,10 +67,11 @@ impl Helper {
         };
         let saved = line.strip_prefix("ready ");
         let committed = match saved.context("its helper is of another version")? {
-            "" => None,
-            saved => Some(parse(saved).context("cannot read the committed cursors")?),
+            "" => Saved::default(),
+            saved => parse(saved).context("cannot read the committed cursors")?,
         };
         HAS_RUN.store(true, Ordering::Relaxed);
+        command.env("WRENFIELD_SINK_HAS_HAD_LANE", "1");
         Ok((helper, committed))
     }
 
@@ -85,8 +86,15 @@ impl Helper {
     }
 
     /// It does not wait for the outcome. A helper that fails takes no more.
-    pub fn commit<'c>(&mut self, cursors: impl Iterator<Item = &'c Cursor>) -> anyhow::Result<()> {
-        let cursors: Vec<_> = cursors.map(Cursor::to_string).collect();
+    pub fn commit<'c>(
+        &mut self,
+        cursors: impl Iterator<Item = &'c Cursor>,
+        reaches: &[Reach],
+    ) -> anyhow::Result<()> {
+        let cursors: Vec<_> = cursors
+            .map(Cursor::to_string)
+            .chain(reaches.iter().map(Reach::to_string))
+            .collect();
         writeln!(self.lines, "commit {}", serde_json::to_string(&cursors)?)?;
         self.write()
     }
@@ -123,7 +131,18 @@ impl Drop for Helper {
     }
 }
 
-fn parse(saved: &str) -> anyhow::Result<Vec<Cursor>> {
-    let texts: Vec<&str> = serde_json::from_str(saved)?;
-    texts.into_iter().map(|it| Ok(it.parse()?)).collect()
+fn parse(committed: &str) -> anyhow::Result<Saved> {
+    let mut saved = Saved {
+        has_run: true,
+        ..Saved::default()
+    };
+    for text in serde_json::from_str::<Vec<&str>>(committed)? {
+        if let Some(reach) = Reach::parse(text) {
+            saved.reaches.push(reach?);
+        } else {
+            let cursor: Cursor = text.parse()?;
+            saved.cursors.insert(cursor.shard, cursor);
+        }
+    }
+    Ok(saved)
 }

@@ -25,7 +25,7 @@ use self::helper::{Helper, TryAgain};
 use crate::{
     group::Group,
     readers::cursor_moves,
-    selection::{Saved, Selection, Until, layout_with_every_root},
+    selection::{Selection, Until, layout_with_every_root},
 };
 
 /// Consumers see a report only once it is committed, and a commit costs several round trips.
@@ -40,6 +40,7 @@ pub struct Sink {
     /// Where to start, if the lane has never committed.
     pub since: Option<WallTime>,
     pub skip_lost: bool,
+    pub skip_earlier: bool,
 }
 
 impl Sink {
@@ -56,24 +57,20 @@ impl Sink {
 
     /// For as long as one helper lasts.
     fn deliver(&mut self, stop: &AtomicBool) -> anyhow::Result<()> {
-        let (mut helper, committed) = Helper::start(&mut self.helper)?;
+        let (mut helper, mut saved) = Helper::start(&mut self.helper)?;
         let selection = Selection::of_lane(self.lane, self.since, self.skip_lost);
         // A root that the first commit lacks is taken for one that came later.
-        let layout = match committed {
-            Some(_) => self.group.insist(api::Client::directory)?.layout,
-            None => self.group.insist(layout_with_every_root)?,
-        };
-        let saved = Saved {
-            has_run: committed.is_some(),
-            cursors: by_shard(committed.unwrap_or_default()),
-            ..Saved::default()
+        let layout = match saved.has_run {
+            true => self.group.insist(api::Client::directory)?.layout,
+            false => self.group.insist(layout_with_every_root)?,
         };
         let starts = selection.starts(&layout, &saved)?;
+        saved.take_scope(self.group.scope(), &starts, self.skip_earlier)?;
         let pages = selection.read(&self.group, &layout, &starts, Until::Stopped);
 
         let mut cursors = by_shard(starts.cursors);
         // Or a rerun would take `--since 15min` for a later time.
-        helper.commit(cursors.values())?;
+        helper.commit(cursors.values(), &saved.reaches)?;
         let mut committed_at = Instant::now();
         loop {
             match pages
@@ -95,7 +92,7 @@ impl Sink {
             }
             // Even with nothing new, since only a commit shows that the lane is still ours.
             if committed_at.elapsed() >= COMMIT_EVERY {
-                helper.commit(cursors.values())?;
+                helper.commit(cursors.values(), &saved.reaches)?;
                 committed_at = Instant::now();
                 if stop.load(Ordering::Relaxed) {
                     return helper.finish();

@@ -181,3 +181,22 @@ fn readers_that_share_the_feed_take_a_later_site_or_stop_and_say_how_to() {
         assert_eq!(Vec::from_iter(cursors.iter().map(|it| it.shard.0)), roots);
     }
 }
+
+/// Bug 1000.
+#[test]
+fn a_follower_whose_file_is_rotated_away_goes_on_in_a_new_one() {
+    let group = Group::new();
+    let (mut van, path) = (group.enroll("van"), group.path("out"));
+    let script = format!("exec '{BINARY}' feed --follow --cursors cursors >> out");
+    let _follower = shell(&group, &script);
+    for seq in 0..3 {
+        van.report(group.router());
+        wait_until("the report to be in the file", || {
+            seqs(&fs::read_to_string(&path).unwrap_or_default()).contains(&seq)
+        });
+        match seq {
+            0 => fs::rename(&path, group.path("out.1")).unwrap(),
+            _ => fs::remove_file(&path).unwrap(),
+        }
+    }
+}
