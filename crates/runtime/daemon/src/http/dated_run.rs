@@ -8,7 +8,7 @@ use api::{GroupTime, Start, WallTime};
 use server::{Page, Query, Report, Span};
 use wire::SessionId;
 
-use super::{caller::Caller, failure::Failure, reports::ask};
+use super::{caller::Caller, failure::Failure, queries::ask};
 
 pub struct DatedRun {
     pub span: Span,

@@ -10,7 +10,7 @@ use server::{FeedPage, Query, Summary};
 use super::{
     caller::Caller,
     failure::Failure,
-    reports::{MAX_WAITS, ask},
+    queries::{MAX_WAITS, ask},
 };
 
 pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure> {

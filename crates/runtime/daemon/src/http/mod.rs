@@ -16,6 +16,7 @@ mod inherited_flags;
 mod metrics;
 mod old_readers;
 mod pipeline;
+mod queries;
 mod reports;
 mod roles;
 mod routes;

@@ -20,23 +20,21 @@ use axum::{
 use directory::LogId;
 use futures_util::stream;
 use server::{FeedPage, Query, Refusal, Request};
-use tokio::time;
 use wire::{SessionId, ShardId};
 
 use super::{
-    answers::Expected,
     call::Call,
     caller::{Api, Caller},
     dated_run::DatedRun,
     failure::{Failure, Reply},
-    inherited_flags, routing,
+    inherited_flags,
+    queries::{MAX_WAITS, ask},
+    routing,
     session_path::Session,
 };
 
 /// One JSON object a line.
 pub const STREAM: &str = "application/x-ndjson";
-/// A stream that has begun cannot be refused, so in an overload it waits as a client would, up to this many times a page.
-pub const MAX_WAITS: usize = 40;
 
 pub async fn of_session(
     Extension(caller): Api,
@@ -152,23 +150,6 @@ impl Pages {
             .filter(|after| *after < self.until && self.left > 0)
             .map(Start::From);
         Ok(Some(page.into()))
-    }
-}
-
-/// In an overload it waits for as long as it is told to, and asks again, up to `waits_left` times.
-pub async fn ask<T: Expected>(
-    caller: &Caller,
-    query: Query,
-    mut waits_left: usize,
-) -> Result<T, Failure> {
-    loop {
-        let answer = caller.try_ask(Request::Query(query)).await?;
-        let wait = answer.as_ref().err().and_then(Refusal::retry_after);
-        match wait.filter(|_| waits_left > 0) {
-            Some(wait) => time::sleep(wait).await,
-            None => return Ok(answer?),
-        }
-        waits_left -= 1;
     }
 }
 

@@ -15,7 +15,8 @@ use server::Query;
 use super::{
     caller::{Api, Caller},
     failure::{Failure, Reply},
-    reports::{MAX_WAITS, STREAM, ask, wants_a_stream},
+    queries::{MAX_WAITS, ask},
+    reports::{STREAM, wants_a_stream},
     routing,
 };
 
