@@ -61,6 +61,7 @@ impl Access {
         let layout = &self.directory.layout;
         match holder.identity {
             _ if self.is_foreign(holder) => Err(Unavailable::OtherGroup),
+            _ if self.is_later(holder) => Err(Unavailable::LaterKey),
             _ if self.revoked.refuses(holder) => Err(Unavailable::Revoked),
             _ if holder.scope.has_expired(WallTime::from_unix(clock::wall())) => {
                 match holder
@@ -79,10 +80,13 @@ impl Access {
 
     /// Whether the key is refused, and is not a later one whose record has yet to be published.
     pub fn has_ended(&self, holder: &Holder) -> bool {
-        let is_later = self.revoked.refuses(holder) && !self.ended.refuses(holder);
         self.check(holder).is_err()
             && !self.is_own(holder)
-            && (self.is_foreign(holder) || !is_later)
+            && (self.is_foreign(holder) || !self.is_later(holder))
+    }
+
+    fn is_later(&self, holder: &Holder) -> bool {
+        self.revoked.refuses(holder) && !self.ended.refuses(holder)
     }
 
     /// Whatever the group thinks of this server, its own machine may ask how it is.

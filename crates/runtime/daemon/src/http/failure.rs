@@ -41,6 +41,10 @@ pub enum Unavailable {
         "these credentials have expired by this server's clock, but not by the group's; ask another server"
     )]
     ExpiredByOwnClock,
+    #[error(
+        "this server has not heard of these new credentials; ask another, or if that lasts run `wrenfield credential publish`"
+    )]
+    LaterKey,
     #[error("these credentials do not reach that part of the fleet")]
     OutOfScope,
     #[error("this server knows of no such shard, and so not its region; try again, or ask another")]

@@ -99,3 +99,25 @@ pub fn directory_for(scope: &Scope, directory: &Directory) -> PublicDirectory {
     }
     public
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_group::TestGroup;
+
+    #[test]
+    fn a_session_of_a_root_that_is_not_listed_is_left_to_the_group_to_refuse() {
+        let layout = TestGroup::found()
+            .paths
+            .read_founding_file()
+            .unwrap()
+            .layout;
+        let scope = Scope::new(serde_json::from_str(r#"{"regions":["eu"]}"#).unwrap(), None);
+        let is_refused = |prefix| {
+            let (session, by_admin) = (SessionId::new(wire::Prefix(prefix), 1), false);
+            check(&scope, &Query::Summary { session, by_admin }, &layout).is_err()
+        };
+
+        assert_eq!([0, 99].map(is_refused), [true, false]);
+    }
+}

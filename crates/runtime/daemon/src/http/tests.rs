@@ -800,6 +800,19 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
 }
 
 #[test]
+fn a_server_that_has_missed_a_replacement_does_not_call_the_new_key_revoked() {
+    let group = TestGroup::found();
+    let (me, replaced) = (group.server(1), issue(&group, "reader", "billing"));
+    issue(&group, "reader", "billing");
+    let served = Served::by(&me);
+    served.follow(&group, &me);
+    let later = issue(&group, "reader", "billing");
+
+    let status = |it| status_of(&mut connect(served.address, it), "GET /v1/feed");
+    assert_eq!([&replaced, &later].map(status), [Some(403), Some(503)]);
+}
+
+#[test]
 fn keys_that_end_lose_their_connections_and_keep_out_no_later_key() {
     let group = TestGroup::found();
     let (me, stolen) = (group.server(1), group.server(2));
