@@ -16,7 +16,11 @@ pub enum Fitness {
 
 impl Fitness {
     pub fn of(server: &api::Client) -> Self {
-        match server.health() {
+        Self::by(&server.health())
+    }
+
+    fn by(health: &Result<api::Health, api::Error>) -> Self {
+        match health {
             Ok(api::Health::Healthy) => Self::Healthy,
             // Its peers no longer speak to it.
             Ok(api::Health::Removed) | Err(_) => Self::Silent,

@@ -28,6 +28,8 @@ struct Shared {
     own_api: Client,
     own: Fitness,
     healthy_at: Instant,
+    /// As our server last said. No peer answers it then, but any is fitter.
+    is_removed: bool,
     /// When the last question was asked that found a fitter peer, and its answer.
     sighting: Option<(Instant, Fitness)>,
 }
@@ -38,6 +40,7 @@ impl Peers {
             own_api: server.api.clone(),
             own: server.fitness(),
             healthy_at: Instant::now(),
+            is_removed: false,
             sighting: None,
         })));
         let (searcher, me) = (peers.clone(), server.config.id);
@@ -52,11 +55,12 @@ impl Peers {
         shared.own_api = server.api.clone();
         shared.own = own;
         if own == Fitness::Healthy {
-            shared.healthy_at = Instant::now();
+            (shared.healthy_at, shared.is_removed) = (Instant::now(), false);
         }
-        shared.sighting.is_some_and(|(at, theirs)| {
-            theirs > own && at >= shared.healthy_at && at.elapsed() < SIGHTING_LASTS
-        })
+        shared.is_removed
+            || shared.sighting.is_some_and(|(at, theirs)| {
+                theirs > own && at >= shared.healthy_at && at.elapsed() < SIGHTING_LASTS
+            })
     }
 
     fn search(&self, me: ServerId, mut addresses: VecDeque<String>) {
@@ -74,8 +78,12 @@ impl Peers {
             } else if own < Fitness::Healthy
                 && let Some(address) = addresses.front()
             {
+                let health = api.health();
+                if let Ok(health) = health {
+                    self.lock().is_removed = health == api::Health::Removed;
+                }
                 // Ours is held to the same test as the peer, or a group that is slow all over would withdraw everywhere.
-                let own = own.max(Fitness::of(&api));
+                let own = own.max(Fitness::by(&health));
                 let asked_at = Instant::now();
                 match Fitness::of(&api.at(address)) {
                     theirs if theirs > own => self.lock().sighting = Some((asked_at, theirs)),
