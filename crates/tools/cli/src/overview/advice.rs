@@ -378,7 +378,9 @@ impl Overview {
         }
         let advise = |(awaited, logs): (Vec<ServerId>, Vec<LogId>)| {
             let logs = text::logs(&logs);
-            if awaited.is_empty() {
+            if awaited.is_empty() && !self.servers_with(Reason::Unconnected).is_empty() {
+                return format!("No leader can be reached from the server that was asked: {logs}.");
+            } else if awaited.is_empty() {
                 return format!("Electing a leader: {logs}. That takes under a second.");
             }
             let servers = text::servers(&awaited);
