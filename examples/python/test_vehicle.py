@@ -185,6 +185,11 @@ class Rules(unittest.TestCase):
         self.emptied().push(Random(1).randbytes(218), now=0)
         self.drain(10, mtu=256)
 
+    def test_a_hint_is_heeded_though_its_packet_has_been_sent_again(self):
+        first, _ = self.send(0), self.send(1)
+        self.vehicle.receive(bytes([Kind.EXPIRED]) + first.datagram[-8:] + b"\xff" * 6, 1)
+        self.assertEqual(kind_of(self.vehicle.poll(5)), Kind.HELLO)
+
     def test_in_a_crowd_a_retry_waits_for_the_next_report(self):
         self.vehicle.held.clear()
         self.vehicle._held_and_sent = 0

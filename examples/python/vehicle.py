@@ -378,10 +378,10 @@ class Vehicle:
         return saved if ours.after(*islice(self.held, saved), *last) == theirs else None
 
     def _on_expired(self, hint, now):
-        packet = self._in_flight
-        if not self.ticket or not packet or len(hint) != EXPIRED_BYTES or self._handshake_due < inf:
+        if not self.ticket or len(hint) != EXPIRED_BYTES or self._handshake_due < inf:
             return
-        if hint[1:9] == packet.datagram[-8:] and not self.ticket.key_id.is_after(KeyId.parse(hint[9:])):
+        packet = next((it for it in self.ticket.remembered if it.datagram[-8:] == hint[1:9]), None)
+        if packet and not self.ticket.key_id.is_after(KeyId.parse(hint[9:])):
             self._handshake_due, self._doubted = now + random.uniform(0, BETWEEN_HANDSHAKES_S), packet
 
     def _on_revoked(self, now):

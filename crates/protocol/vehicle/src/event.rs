@@ -54,7 +54,7 @@ pub enum Event {
     Ignored(Ignored),
 }
 
-/// An authentic ack, perhaps a late one or a copy.
+/// An authentic ack, perhaps a late one or a copy. One that took over 10 s is told of when a welcome bears it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Acked {
     /// The packet that it answers, whose epoch and ticket also name its key.
@@ -76,6 +76,20 @@ pub struct Acked {
 }
 
 impl Acked {
+    /// One that has yet to erase anything from an outbox that begins at `front`.
+    pub(crate) fn new(answers: Header, nonce: AckNonce, outcome: Outcome, front: u64) -> Self {
+        Self {
+            answers,
+            nonce,
+            outcome,
+            released: front..front,
+            renumbered: None,
+            was_urgent: false,
+            lost: 0,
+            extras: None,
+        }
+    }
+
     /// What else the group had to say. The library gives no type a meaning. An ack may be lost or
     /// replayed, so each extra may come twice or never.
     pub fn extras(&self) -> Extras<'_> {

@@ -87,6 +87,8 @@ pub(crate) struct Answered {
     index: usize,
     /// If not, the vehicle has already gone back, and bad news about it is stale.
     pub was_in_flight: bool,
+    /// The ack's key had ended, so nothing in it may be believed.
+    pub is_too_late: bool,
 }
 
 impl Flight {
@@ -205,7 +207,8 @@ impl Flight {
             if has_room && self.crowding.is_crowded() {
                 wait = wait.max(PATIENT_WAIT + up_to(PATIENT_WAIT / 4, rng));
             }
-            self.timer = packet.sent_at + wait;
+            // On a slow link the ack is followed by a handshake.
+            self.timer = packet.sent_at + wait.max(self.round_trip.slow() * 5 / 2);
         }
         if self.packets.len() == MAX_REMEMBERED {
             self.remove(0);
@@ -216,6 +219,7 @@ impl Flight {
     pub fn check_timeout(&mut self, now: Duration) {
         if self.timeout_at().is_some_and(|at| at <= now) {
             self.silence.fail();
+            self.round_trip.set_slow(Duration::ZERO);
             self.oldest_was_lost(now);
             self.lost();
         }
@@ -238,11 +242,18 @@ impl Flight {
 
     /// Cuts short a wait that silence earned, but not one that a server asked for.
     pub fn link_is_back(&mut self) {
+        self.round_trip.set_slow(Duration::ZERO);
         let was_crowded = mem::take(&mut self.crowding).is_crowded();
         if was_crowded || self.silence != Backoff::NONE || self.path.is_testing() {
             (self.silence, self.path) = (Backoff::NONE, Path::default());
             self.go_back();
         }
+    }
+
+    /// A welcome came this long after a late ack. Retries then wait as long, until one is needed or an ack comes in time.
+    pub fn on_slow_round_trip(&mut self, took: Duration) {
+        self.round_trip
+            .set_slow(took * u32::from(took > ACK_KEY_LIFE));
     }
 
     pub fn is_out_of_coverage(&self) -> bool {
@@ -269,20 +280,22 @@ impl Flight {
             .enumerate()
             .rev()
             .find_map(|(at, it)| Some((at, open(it)?)))?;
-        if now > self.packets[index].sent_at + ACK_KEY_LIFE {
+        let answered = Answered {
+            packet: self.packets[index],
+            index,
+            was_in_flight: index >= self.abandoned,
+            is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
+        };
+        if answered.is_too_late {
             // Nothing in it is believed, but it ends the longest waits, or a device that sleeps through them would read
             // every answer too late. Shorter ones go on, since the delay may be a queue of this vehicle's own retries.
             if self.silence.is_out_of_coverage() {
                 self.link_is_back();
                 self.remove(index);
             }
-            return None;
+            self.path.passed(answered.packet.bytes, now);
+            return Some((ack, answered));
         }
-        let answered = Answered {
-            packet: self.packets[index],
-            index,
-            was_in_flight: index >= self.abandoned,
-        };
         self.round_trip
             .sample(now.saturating_sub(answered.packet.sent_at), now);
         // A test that passes shows a narrow path, and not a full one.
@@ -324,9 +337,10 @@ impl Flight {
         self.path.passed(packet.bytes, now);
     }
 
-    /// The number of the packet in flight that ended in `echo`.
+    /// The number of the packet that ended in `echo`. On a slow link it has been sent again by now.
     pub fn find(&self, echo: u64) -> Option<u16> {
-        self.in_flight()
+        self.packets
+            .iter()
             .find(|packet| packet.echo == echo)
             .map(|packet| packet.expected.packet_number)
     }

@@ -115,7 +115,8 @@ impl Handshakes {
         out: &mut Buffer,
     ) -> Option<usize> {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
-        pending.due = now + pending.silence.wait_in_silence(round_trip.timeout(), rng);
+        let wait = pending.silence.wait_in_silence(round_trip.timeout(), rng);
+        pending.due = now + wait.max(round_trip.slow());
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         pending.may_heed_busy = true;
         if pending.may_answer_cookie {

@@ -33,6 +33,8 @@ pub(crate) struct RoundTrip {
     deviation_us: u32,
     /// It wraps after 18 hours, which at worst has one sample count for too little.
     sampled_at_s: u16,
+    /// The round trip of a link that is too slow to give samples, or 0.
+    slow_s: u8,
 }
 
 impl RoundTrip {
@@ -54,7 +56,15 @@ impl RoundTrip {
             self.mean_us = towards(self.mean_us, first_mean_us);
             self.deviation_us = towards(self.deviation_us, first_deviation_us);
         }
-        self.sampled_at_s = now.as_secs() as u16;
+        (self.sampled_at_s, self.slow_s) = (now.as_secs() as u16, 0);
+    }
+
+    pub fn slow(self) -> Duration {
+        Duration::from_secs(self.slow_s.into())
+    }
+
+    pub fn set_slow(&mut self, took: Duration) {
+        self.slow_s = took.min(FORGOTTEN_AFTER).as_secs() as u8;
     }
 
     /// The time since the last sample.

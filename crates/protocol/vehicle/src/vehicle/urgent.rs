@@ -153,13 +153,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Call it on a welcome. An urgent report opens the ticket only from a position that the vehicle can account for.
     /// Nor does it race an older packet that has the same bytes in that place, since no ack could say which had won.
     pub(super) fn offer_to_urgent(&mut self, position: Position) {
-        if self.has_urgent()
-            && self.outbox.position().is_none()
-            && self.outbox.number_from(position).is_ok()
-        {
-            self.sent_end = position.next;
-        }
-        let is_known = self.has_urgent() && self.is_reached_by_outbox(position);
+        let is_known = self.has_urgent()
+            && self.begin_at(position).is_ok()
+            && self.is_reached_by_outbox(position);
         let has_rival = (self.with_urgent(|it, _| position.after(it)))
             .is_some_and(|end| self.is_reached_by_outbox(end));
         if let Some(urgent) = self.urgent_mut() {

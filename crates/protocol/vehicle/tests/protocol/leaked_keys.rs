@@ -205,3 +205,44 @@ fn acks_that_come_too_late_draw_no_more_retries_than_silence_does() {
     world.link = Link::default();
     world.assert_all_saved_once();
 }
+
+/// Bug 847.
+#[test]
+fn a_link_on_which_every_ack_comes_too_late_still_gets_its_reports_acknowledged() {
+    for (seed, one_way) in [6, 6, 6, 10, 20].into_iter().enumerate() {
+        let mut world = World::new(seed as u64, HOUR);
+        let urgent = wrenfield_vehicle::MemoryOutbox::new(9);
+        world.vehicle.set_urgent_outbox(urgent).unwrap();
+        (world.link.extra, world.link.loss) = (secs(one_way), 0.05);
+        let befallings: [fn(&mut World); 6] = [
+            |_| {},
+            World::reboot,
+            |it| it.push_urgent(b"SOS"),
+            |it| it.vehicle.declare(5),
+            |it| it.group.rekey(it.now),
+            |it| it.group.rekey_fresh(it.now),
+        ];
+        for (first, second) in befallings.iter().flat_map(|a| befallings.map(|b| (a, b))) {
+            world.report_every(secs(5), 10);
+            first(&mut world);
+            second(&mut world);
+            world.assert_all_saved_once();
+        }
+        assert!(world.acks().all(|it| it.renumbered.is_none()));
+    }
+}
+
+#[test]
+fn the_handshake_that_a_late_forgery_draws_erases_nothing() {
+    let mut world = World::connected(1, HOUR);
+    let (header, expected) = intercept_packet(&mut world);
+    let leaked = world.vehicle.ack_key(&header).unwrap();
+    world.run_for(secs(11));
+    world.deliver(&ack(expected, None, &Extras::default(), &leaked));
+    world.run_for(secs(3));
+
+    let hello = world.sent.iter().find(|it| it.what == Sent::Hello).unwrap();
+    let welcome = world.group.receive(&hello.bytes, world.now).remove(0);
+    assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }));
+    assert_eq!(world.vehicle.pending(), 1);
+}

@@ -294,7 +294,7 @@ fn one_whose_erasure_failed_is_not_sent_again_after_a_later_boot() {
 
 #[test]
 fn every_report_of_either_kind_is_saved_once_and_in_its_order_through_any_mix_of_faults() {
-    mix_faults(World::push, |nth| {
+    mix_faults(secs(2), World::push, |nth| {
         format!("urgent {nth} ").repeat([1, 1, 80][nth % 3]).into()
     });
 }
@@ -305,10 +305,15 @@ fn so_it_is_when_nearly_all_have_the_same_bytes() {
         let letter = world.rng.random_range(0..2);
         world.push_dated_bytes(vec![letter; 300]);
     };
-    mix_faults(push, |nth| vec![nth as u8 % 2; 300]);
+    mix_faults(secs(2), push, |nth| vec![nth as u8 % 2; 300]);
 }
 
-fn mix_faults(push: fn(&mut World, usize), urgent_report: fn(usize) -> Vec<u8>) {
+#[test]
+fn so_it_is_when_many_acks_come_too_late() {
+    mix_faults(secs(14), World::push, |nth| vec![nth as u8; 60]);
+}
+
+fn mix_faults(jitter: Duration, push: fn(&mut World, usize), urgent_report: fn(usize) -> Vec<u8>) {
     for seed in 0..400 {
         let mut world = world(seed);
         for nth in 0..150 {
@@ -321,7 +326,7 @@ fn mix_faults(push: fn(&mut World, usize), urgent_report: fn(usize) -> Vec<u8>) 
                 13..20 => world.link = Link::AWFUL,
                 20..24 => {
                     world.link = Link {
-                        jitter: secs(2),
+                        jitter,
                         ..Link::AWFUL
                     }
                 }
