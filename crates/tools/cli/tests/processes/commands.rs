@@ -145,6 +145,23 @@ fn an_urgent_line_is_saved_before_the_backlog_by_whichever_run_finds_the_group()
     assert_eq!(group.query("van"), lines);
 }
 
+/// Bug 1006.
+#[test]
+fn an_urgent_line_does_not_wait_behind_lines_that_a_full_outbox_cannot_take() {
+    let group = Group::new();
+    group.run("enroll van");
+    let nowhere = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let to = nowhere.local_addr().unwrap();
+    let send = format!("send van --to {to} --patience 3 --urgent SOS");
+    let input = "a\n".repeat(20_500) + "SOS\n";
+    let said = group.start(&send, &input).fails();
+    assert_mentions(&said, &["the 20,000 lines", "the first 1 urgent line"]);
+
+    group.start("send van", "").succeeds();
+    let saved = group.query("van");
+    assert_eq!((&*saved[0], saved.len()), ("SOS", 20_001));
+}
+
 #[test]
 fn readers_are_told_when_a_report_was_made_and_which_is_the_newest() {
     let mut group = Group::new();

@@ -33,7 +33,7 @@ pub struct Send {
     /// Let a line wait this long for others to share its packet, which saves data. The end of the input ends the wait
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     hold: Option<Duration>,
-    /// Lines that start with this are urgent: each goes at once, and is saved ahead of any earlier lines that still wait
+    /// Lines that start with this are urgent: each goes at once, and is saved ahead of up to 39,000 earlier lines that still wait
     #[arg(long, value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     urgent: Option<String>,
 }

@@ -29,7 +29,10 @@ pub struct Sender {
     urgent_prefix: Option<String>,
     /// `None` once it has ended.
     input: Option<Receiver<anyhow::Result<Vec<u8>>>>,
+    /// An urgent line that was taken out of its turn leaves an empty one in its place.
     ready: VecDeque<Vec<u8>>,
+    /// How many of those there are. They are not yet counted in `taken`.
+    taken_early: usize,
     /// Why the line after `ready` can never go into the outbox. None after it is taken.
     untaken: Option<anyhow::Error>,
     /// How many lines the outbox may have taken, although it failed.
@@ -52,6 +55,7 @@ impl Sender {
             urgent_prefix,
             input: Some(read_lines()),
             ready: VecDeque::new(),
+            taken_early: 0,
             untaken: None,
             in_doubt: 0,
             taken: 0,
@@ -59,8 +63,19 @@ impl Sender {
         }
     }
 
-    /// The lines before a bad one are good reports, so they are delivered too.
     pub fn send_all(&mut self) -> anyhow::Result<()> {
+        self.send_in_order()
+            .map_err(|error| match self.taken_early {
+                0 => error,
+                lines => anyhow!(
+                    "{error:#}. Of the rest it took the first {}, which you must not repeat either",
+                    count(lines, "urgent line")
+                ),
+            })
+    }
+
+    /// The lines before a bad one are good reports, so they are delivered too.
+    fn send_in_order(&mut self) -> anyhow::Result<()> {
         let delivered = self.deliver();
         let untaken = self.untaken.take();
         if let Some(error) = untaken.as_ref().filter(|_| self.in_doubt > 0) {
@@ -86,7 +101,8 @@ impl Sender {
             self.read(if is_idle { IDLE_STEP } else { Duration::ZERO });
             // It keeps room for a whole batch, unless this is the last chance for lines that would be lost with the pipe.
             let is_stalled = !is_idle && progressed.elapsed() >= self.patience;
-            let took = (self.has_room() || is_stalled) && self.take();
+            let took =
+                (self.has_room() || is_stalled) && self.take() || self.take_urgent_early()?;
             if is_stalled && !took {
                 return Err(self.client.stalled(self.patience));
             }
@@ -103,8 +119,14 @@ impl Sender {
     }
 
     fn has_room(&self) -> bool {
-        let ordinary = self.ready.iter().take_while(|it| !self.is_urgent(it));
-        self.client.vehicle().outbox().len() + ordinary.count() <= OUTBOX_LINES
+        self.client.vehicle().outbox().len() + self.next_batch() <= OUTBOX_LINES
+    }
+
+    /// How many ordinary lines come next.
+    fn next_batch(&self) -> usize {
+        let next = self.ready.iter().take(BATCH_LINES);
+        next.take_while(|it| !it.is_empty() && !self.is_urgent(it))
+            .count()
     }
 
     fn is_urgent(&self, line: &[u8]) -> bool {
@@ -115,13 +137,13 @@ impl Sender {
         self.client.vehicle().pending()
     }
 
-    /// Makes up to a batch of lines ready, waiting only for the first.
+    /// Makes up to a batch of lines ready, waiting only for the first. Behind a full outbox it looks further, for urgent ones.
     fn read(&mut self, wait: Duration) {
-        while let Some(input) = self
-            .input
-            .as_ref()
-            .filter(|_| self.ready.len() < BATCH_LINES)
-        {
+        let most = match self.urgent_prefix.is_some() && !self.has_room() {
+            true => OUTBOX_LINES,
+            false => BATCH_LINES,
+        };
+        while let Some(input) = self.input.as_ref().filter(|_| self.ready.len() < most) {
             match input.recv_timeout(wait * u32::from(self.ready.is_empty())) {
                 Ok(Ok(line)) => self.ready.push_back(line),
                 Ok(Err(error)) => (self.input, self.untaken) = (None, Some(error)),
@@ -137,22 +159,19 @@ impl Sender {
             return false;
         }
         let before = self.held();
-        let ordinary = self
-            .ready
-            .iter()
-            .take_while(|it| !self.is_urgent(it))
-            .count();
+        let ordinary = self.next_batch();
         let client = &mut self.client;
         let (taken, pushed) = match ordinary {
             0 => {
                 let pushed = client.push_urgent(&self.ready[0]);
                 (pushed.is_ok().into(), pushed)
             }
-            BATCH_LINES => client.push_all(&self.ready),
+            BATCH_LINES => client.push_all(self.ready.range(..BATCH_LINES)),
             _ => client.push_all(self.ready.front()),
         };
         self.ready.drain(..taken);
         self.taken += taken as u64;
+        self.pass_lines_taken_early();
         match pushed {
             Ok(()) => {}
             Err(PushError::Full) if self.held() > 0 => {}
@@ -165,6 +184,30 @@ impl Sender {
             }
         }
         taken > 0
+    }
+
+    /// Takes an urgent line that waits behind some for which there is no room, and says whether it did.
+    fn take_urgent_early(&mut self) -> Result<bool, ClientError> {
+        let Some(nth @ 1..) = self.ready.iter().position(|it| self.is_urgent(it)) else {
+            return Ok(false);
+        };
+        match self.client.push_urgent(&self.ready[nth]) {
+            Ok(()) => self.ready[nth].clear(),
+            Err(PushError::Storage(error)) => {
+                let line = self.taken + nth as u64 + 1;
+                let why = format!("{error}, and may have taken line {line}, which is urgent");
+                return Err(ClientError::Outbox(io::Error::new(error.kind(), why)));
+            }
+            Err(_) => return Ok(false),
+        }
+        self.taken_early += 1;
+        Ok(true)
+    }
+
+    fn pass_lines_taken_early(&mut self) {
+        while self.ready.pop_front_if(|it| it.is_empty()).is_some() {
+            (self.taken, self.taken_early) = (self.taken + 1, self.taken_early - 1);
+        }
     }
 
     /// Says whether a report was saved. Neither a renumbering nor a lost report is a reason to stop.

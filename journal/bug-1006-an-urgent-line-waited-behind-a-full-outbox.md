@@ -1,0 +1,8 @@
+# Bug 1006: `send --urgent` waited behind a full outbox
+
+Status: fixed. Found by a tester of clients.
+
+`send` took its lines strictly in order. Once the outbox was full, one ordinary line kept every later urgent one from its own outbox.
+
+It now reads up to 20,000 lines ahead while the outbox is full, and takes the urgent ones among them. If it then fails, it says how many it took out of turn. The bound keeps its memory under about 40 MB.
+The test is `an_urgent_line_does_not_wait_behind_lines_that_a_full_outbox_cannot_take`.
