@@ -204,7 +204,8 @@ void wrenfield_check_for_commands(wrenfield_vehicle *vehicle);
 bool wrenfield_inbox_is_idle(const wrenfield_vehicle *vehicle);
 
 /* Gives the true date, as from GNSS. The inbox then rejects a command that has expired, whatever a server says.
- * With no inbox it only dates reports, and any clock that runs while the device is off will do. */
+ * With no inbox it only dates reports, and any clock that runs while the device is off will do. A jump between two calls is
+ * taken for a sleep, and so ages the reports that wait. */
 void wrenfield_set_date(wrenfield_vehicle *vehicle, uint64_t now_ms, uint64_t ms_since_1970);
 
 /* You define this. It is called only on a bug in the library, and must not return: reset the device. */

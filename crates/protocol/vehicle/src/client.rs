@@ -3,13 +3,14 @@
 use std::{
     io::{self, ErrorKind},
     net::{SocketAddr, ToSocketAddrs},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use wire::{BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
 
 use crate::{
-    Acked, Event, FileStore, Inbox, Outbox, Outcome, PushError, Renumbered, Vehicle, uplink::Uplink,
+    Acked, Event, FileStore, Inbox, Outbox, Outcome, PushError, Renumbered, Vehicle,
+    host_clock::HostClock, uplink::Uplink,
 };
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
@@ -19,6 +20,7 @@ pub struct Client<O, K = Secret> {
     inbox: Option<Box<Inbox<FileStore>>>,
     uplink: Uplink,
     started: Instant,
+    clock: HostClock,
 }
 
 /// Why a [`Client`] stopped, or something that its caller must be told.
@@ -96,6 +98,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             .to_socket_addrs()
             .and_then(|it| Uplink::new(it.collect()));
         Ok(Self {
+            clock: HostClock::open(outbox.directory()),
             vehicle: Vehicle::new(credentials, outbox),
             inbox: None,
             uplink: uplink.map_err(ClientError::Socket)?,
@@ -146,8 +149,8 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
 
     /// It tells the vehicle the date too, since that goes on through a sleep or a restart.
     fn now(&mut self) -> Duration {
-        let (now, date) = (self.started.elapsed(), SystemTime::UNIX_EPOCH.elapsed());
-        self.vehicle.set_date(date.unwrap_or_default(), now);
+        let now = self.started.elapsed();
+        self.vehicle.set_date(self.clock.date(now), now);
         now
     }
 

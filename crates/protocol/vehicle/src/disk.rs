@@ -34,6 +34,7 @@ const MAX_SECTORS: usize = (u32::MAX / SECTOR_BYTES) as usize;
 /// A bounded outbox in a directory of its own.
 pub struct DiskOutbox {
     outbox: FlashOutbox<FileFlash>,
+    directory: PathBuf,
     capacity: usize,
     unreadable: Unreadable,
 }
@@ -104,6 +105,7 @@ impl DiskOutbox {
         check_read(&unreadable).map_err(failed)?;
         Ok(Self {
             outbox: outbox.map_err(refused)?,
+            directory: directory.into(),
             capacity,
             unreadable,
         })
@@ -193,6 +195,10 @@ impl Outbox for DiskOutbox {
 
     fn release(&mut self, count: usize, position: Position) -> io::Result<()> {
         self.change(|outbox| outbox.release(count, position))
+    }
+
+    fn directory(&self) -> Option<&Path> {
+        Some(&self.directory)
     }
 
     fn handshake_key(&self) -> Option<SignedHandshakeKey> {

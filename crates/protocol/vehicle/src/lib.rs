@@ -50,6 +50,8 @@ mod flash;
 mod flight;
 mod handshake;
 mod hold;
+#[cfg(feature = "std")]
+mod host_clock;
 mod inbox;
 mod keys;
 #[cfg(feature = "std")]

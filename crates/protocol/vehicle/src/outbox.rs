@@ -62,6 +62,12 @@ pub trait Outbox {
     /// undo this, if it undoes both halves: the next ack then releases them again.
     fn release(&mut self, count: usize, position: Position) -> Result<(), Self::Error>;
 
+    /// Where a [`Client`](crate::Client) may keep the clock by which it dates the reports.
+    #[cfg(feature = "std")]
+    fn directory(&self) -> Option<&std::path::Path> {
+        None
+    }
+
     /// The last key given to [`Outbox::save_handshake_key`].
     fn handshake_key(&self) -> Option<SignedHandshakeKey>;
 

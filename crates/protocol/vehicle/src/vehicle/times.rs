@@ -13,6 +13,10 @@ pub(super) struct Times {
     /// What the clock said when `now` was zero.
     at_boot: u32,
     has_met_the_outbox: bool,
+    has_date: bool,
+    /// The times of the reports that this boot made before it had a date, and how far that put the clock forward.
+    unset: [u32; 2],
+    set_by: u32,
     /// When the last urgent report was pushed. What follows it in that second is dated in the next, and so is not taken to be older.
     urgent_pushed: u32,
     /// The sequence number and the time of the last urgent report that was saved.
@@ -26,7 +30,11 @@ impl Times {
 
     /// Both times are rounded down, so a second less is never too old. Most reports then have no age, which costs no byte.
     pub fn age_of(&self, made: u32, now: Duration) -> u32 {
-        let age_s = self.at(now).saturating_sub(made).saturating_sub(1);
+        let set_by = self.set_by * u32::from((self.unset[0]..=self.unset[1]).contains(&made));
+        let age_s = self
+            .at(now)
+            .saturating_sub(made)
+            .saturating_sub(set_by.saturating_add(1));
         // A greater one means that the clock has been set since.
         age_s * u32::from(made > 0 && age_s <= Making::MAX_AGE_S)
     }
@@ -54,9 +62,12 @@ impl Times {
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Says what a clock that runs while the vehicle is off says at `now`. It need not be right, and only ever counts forward.
     /// Call it before the first push of each boot. Without it, time while off is not counted, so reports from before then
-    /// are dated later than they were made.
+    /// are dated later than they were made. A jump between two calls is taken for a sleep, so keep to one clock, and do not set it.
     pub fn set_date(&mut self, date: Duration, now: Duration) {
         let at_boot = date.saturating_sub(now).as_secs().min(u32::MAX.into()) as u32;
+        if !core::mem::replace(&mut self.times.has_date, true) && self.times.unset[0] > 0 {
+            self.times.set_by = at_boot.saturating_sub(self.times.at_boot);
+        }
         self.times.at_boot = self.times.at_boot.max(at_boot);
     }
 
@@ -80,9 +91,19 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         date.saturating_add((date == self.times.urgent_pushed).into())
     }
 
+    /// The same, for a report that is being pushed.
+    pub(super) fn date_report(&mut self, now: Duration) -> u32 {
+        let date = self.date(now);
+        if !self.times.has_date {
+            let first = Some(self.times.unset[0]).filter(|it| *it > 0);
+            self.times.unset = [first.unwrap_or(self.times.at(now)), date];
+        }
+        date
+    }
+
     /// The same for an urgent report. It is dated in the next second only if a report before it is.
     pub(super) fn date_urgent(&mut self, now: Duration) -> u32 {
-        let latest = self.date(now);
+        let latest = self.date_report(now);
         self.times.urgent_pushed = self.times.at(now);
         (last_made(&self.outbox).unwrap_or(0)).clamp(self.times.urgent_pushed, latest)
     }

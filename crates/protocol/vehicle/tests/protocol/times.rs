@@ -201,3 +201,16 @@ fn a_backlog_keeps_its_times_and_leads_to_the_newest_on_a_path_that_has_room_for
         assert_eq!(newest(&world), b"here", "{mtu}");
     }
 }
+
+/// Bug 1001.
+#[test]
+fn a_date_that_comes_late_in_a_boot_does_not_age_the_reports_before_it() {
+    for date in [10 * HOUR, 500_000 * HOUR] {
+        let mut world = out_of_coverage();
+        push_every_5_s(&mut world, 10);
+        world.vehicle.set_date(date, secs(0));
+        push_every_5_s(&mut world, 10);
+        return_to_coverage(&mut world);
+        assert!(errors(&world).iter().all(|it| (0.0..2.1).contains(it)));
+    }
+}
