@@ -70,7 +70,9 @@ impl Path {
     pub fn is_tight(&self, bytes: usize, more: usize, now: Duration) -> bool {
         let is_just_too_long =
             |guess: Guess| (bytes + 1..=bytes + more).contains(&guess.too_long.into());
-        bytes + more > self.limit(now) && self.guess.is_some_and(is_just_too_long)
+        // The application is not told that a report cannot pass until it has been tried with nothing added.
+        let is_last_try = self.evidence.lone_tests == TESTS_BEFORE_GIVING_UP - 1;
+        is_last_try || bytes + more > self.limit(now) && self.guess.is_some_and(is_just_too_long)
     }
 
     /// The next packet must be short, even if that leaves it empty.
