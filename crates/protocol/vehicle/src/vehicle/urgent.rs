@@ -82,16 +82,25 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             outbox,
             opens_at: None,
         };
-        match urgent.saved_at() {
-            // This storage was once an ordinary outbox.
-            Some(end) if urgent.outbox.is_empty() => urgent.store(Times::note(end, 0))?,
-            // The last step of `release_with_urgent` failed, or the power did.
-            Some(end) if end.next <= self.held().start => drop(urgent.release(end)?),
-            _ => {}
+        // This storage was once an ordinary outbox.
+        if let Some(end) = urgent.saved_at().filter(|_| urgent.outbox.is_empty()) {
+            urgent.store(Times::note(end, 0))?;
         }
         self.urgent = Some(boxed(urgent));
+        let finished = self.finish_release();
         if self.has_urgent() {
             self.close(Duration::ZERO);
+        }
+        finished
+    }
+
+    /// Takes the last step of `release_with_urgent`, if storage or the power failed before that.
+    fn finish_release(&mut self) -> Result<(), O::Error> {
+        let front = self.held().start;
+        if let Some(urgent) = self.urgent_mut().filter(|it| !it.outbox.is_empty())
+            && let Some(end) = urgent.saved_at().filter(|it| it.next <= front)
+        {
+            self.times.urgent = Some((end.next.saturating_sub(1), urgent.release(end)?));
         }
         Ok(())
     }
@@ -153,6 +162,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Call it on a welcome. An urgent report opens the ticket only from a position that the vehicle can account for.
     /// Nor does it race an older packet that has the same bytes in that place, since no ack could say which had won.
     pub(super) fn offer_to_urgent(&mut self, position: Position) {
+        let saved_at = self.urgent.as_ref().and_then(|it| it.saved_at());
+        if let Some(end) = saved_at.filter(|_| saved_at == self.outbox.position()) {
+            // If storage fails again, the reports must go on all the same.
+            let _ = self.outbox.number_from(end);
+            let _ = self.finish_release();
+        }
         let is_known = self.has_urgent()
             && self.begin_at(position).is_ok()
             && self.is_reached_by_outbox(position);
@@ -196,11 +211,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
         self.outbox.release(count, end)?;
         self.sent_end = self.sent_end.max(end.next);
-        let is_durable = self.outbox.number_from(end);
-        if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {
-            self.times.urgent = Some((end.next - 1, urgent.release(end)?));
-        }
-        is_durable.map(|()| true)
+        // If this fails, only the urgent report would account for the position after a boot. It is kept until the next welcome.
+        (self.outbox.number_from(end)).inspect_err(|_| self.close(Duration::ZERO))?;
+        self.finish_release().map(|()| true)
     }
 
     /// Call it on an opening position, which settles all that was sent under other tickets. Says how many urgent reports

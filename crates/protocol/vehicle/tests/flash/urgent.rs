@@ -1,0 +1,144 @@
+//! Two small outboxes, reports that are nearly all alike, and power cuts, with holding, packing and ages.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wire::MAX_DATAGRAM_BYTES;
+use wrenfield_vehicle::{Event, FlashOutbox, PushError, Vehicle};
+
+use crate::{
+    chip::{Chip, Shared},
+    group::Group,
+};
+
+struct Tracker {
+    group: Group,
+    vehicle: Vehicle<FlashOutbox<Shared>>,
+    /// The ordinary outbox's, and the urgent one's.
+    chips: [Shared; 2],
+    /// Likewise, each with whether its push failed, so that it need not arrive.
+    pushed: [Vec<(Vec<u8>, bool)>; 2],
+    now: Duration,
+    rng: ChaCha8Rng,
+    was_renumbered: bool,
+}
+
+impl Tracker {
+    fn new(seed: u64) -> Self {
+        let mut group = Group::new(1, Duration::from_secs(3600));
+        let mut tracker = Self {
+            vehicle: Vehicle::new(group.enroll(), Chip::new(4, 8).boot().0),
+            group,
+            chips: [4 + seed as u32 % 3, 4].map(|it| Chip::new(it, 8).powered()),
+            pushed: Default::default(),
+            now: Duration::ZERO,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            was_renumbered: false,
+        };
+        tracker.reboot();
+        tracker
+    }
+
+    fn reboot(&mut self) {
+        let [ordinary, urgent] = self.chips.each_ref().map(|it| it.copy().boot());
+        self.vehicle = Vehicle::new(self.group.enroll(), ordinary.0);
+        self.vehicle.set_urgent_outbox(urgent.0).unwrap();
+        self.chips = [ordinary.1, urgent.1];
+        let hold = Duration::from_secs(self.rng.random_range(0..2));
+        self.vehicle.hold_for(hold);
+    }
+
+    fn push(&mut self, is_urgent: bool) {
+        let report = vec![self.rng.random_range(0..2); 300];
+        let pushed = match is_urgent {
+            true => self.vehicle.push_urgent(&report, self.now),
+            false => self.vehicle.push_at(&report, self.now),
+        };
+        if !matches!(pushed, Err(PushError::Full)) {
+            self.pushed[usize::from(is_urgent)].push((report, pushed.is_err()));
+        }
+        self.reboot_if_cut();
+    }
+
+    fn reboot_if_cut(&mut self) -> bool {
+        let is_cut = self.chips.iter().any(|it| it.0.borrow().power <= 1);
+        if is_cut {
+            self.reboot();
+        }
+        is_cut
+    }
+
+    fn step(&mut self, loss: f64) {
+        self.now += Duration::from_millis(300);
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let transmit = (self.vehicle).poll_transmit(self.now, &mut self.rng, &mut buffer);
+        let is_lost = self.reboot_if_cut() || self.rng.random_bool(loss);
+        let Some(transmit) = transmit.filter(|_| !is_lost) else {
+            return;
+        };
+        for reply in self.group.receive(&buffer[..transmit.len], self.now) {
+            if !self.rng.random_bool(loss) {
+                let event = (self.vehicle).handle_datagram(self.now, &mut self.rng, &reply);
+                self.was_renumbered |=
+                    matches!(event, Ok(Event::Acked(it)) if it.renumbered.is_some());
+                self.reboot_if_cut();
+            }
+        }
+    }
+
+    /// Whether the group has the reports of both kinds, each kind in its order, and no others.
+    fn is_all_saved_once(&self) -> bool {
+        let advanced = |mut counts: [usize; 2], kind: usize| {
+            counts[kind] += 1;
+            counts
+        };
+        let pass_over_failures = |mut ways: BTreeSet<[usize; 2]>| {
+            for (kind, pushed) in self.pushed.iter().enumerate() {
+                for mut counts in ways.clone() {
+                    while let Some((_, true)) = pushed.get(counts[kind]) {
+                        counts = advanced(counts, kind);
+                        ways.insert(counts);
+                    }
+                }
+            }
+            ways
+        };
+        let mut ways = pass_over_failures([[0, 0]].into());
+        for saved in &self.group.session.saved {
+            let steps = ways.iter().flat_map(|&counts| [(counts, 0), (counts, 1)]);
+            let fitting = steps.filter(|&(counts, kind)| {
+                (self.pushed[kind].get(counts[kind])).is_some_and(|it| it.0 == *saved)
+            });
+            ways = pass_over_failures(fitting.map(|(it, kind)| advanced(it, kind)).collect());
+        }
+        ways.contains(&self.pushed.each_ref().map(Vec::len))
+    }
+}
+
+#[test]
+fn every_report_that_was_taken_is_saved_once_through_losses_and_power_cuts() {
+    let fault = |seed| {
+        let mut tracker = Tracker::new(seed);
+        for turn in 0..400 {
+            match tracker.rng.random_range(0..20) {
+                0..2 => {
+                    let chip = &tracker.chips[tracker.rng.random_range(..2_usize)];
+                    chip.0.borrow_mut().power = tracker.rng.random_range(2..3000);
+                }
+                2..4 => tracker.push(true),
+                4..9 => tracker.push(false),
+                _ => tracker.step([0.2, 0.2, 1.0][turn / 50 % 3]),
+            }
+        }
+        (tracker.chips.iter()).for_each(|it| it.0.borrow_mut().power = usize::MAX);
+        (0..1000).for_each(|_| tracker.step(0.0));
+        let faults = [
+            (tracker.vehicle.pending() > 0, "stuck"),
+            (tracker.was_renumbered, "renumbered"),
+            (!tracker.is_all_saved_once(), "not saved once"),
+        ];
+        Some((seed, faults.into_iter().find(|it| it.0)?.1))
+    };
+    assert_eq!(Vec::from_iter((0..200).filter_map(fault)), []);
+}
