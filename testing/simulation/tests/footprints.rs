@@ -180,7 +180,8 @@ fn a_failover_does_not_wait_for_the_store() {
 #[test]
 fn footprints_do_not_pile_up_and_one_that_no_server_wrote_stops_nothing() {
     let mut world = archiving(10);
-    let forged = format!("{}0", footprints(&world)[0]);
+    let mut forged = footprints(&world).remove(0);
+    forged.replace_range(forged.len() - 16.., "0123456789abcdef");
     world.store_at("lake").put(&forged, b"later").unwrap();
     for _ in 0..3 {
         world.reboot_all();
