@@ -67,3 +67,16 @@ fn a_shard_that_regains_its_quorum_goes_on_while_the_store_is_down() {
     report(&mut world);
     world.run_until_acked(TIMEOUT);
 }
+
+#[test]
+#[should_panic(expected = "world.acked(it) == 1")]
+fn known_issue_1128_a_region_with_no_store_stops_with_the_rest_of_its_group() {
+    let shape = Shape {
+        servers_in_sites: [2, 2, 1, 1, 2, 2].into(),
+        regions: &["eu", "eu", "eu", "us", "us", "us"],
+        ..Shape::calm(0, 0, VEHICLES)
+    };
+    let eu = directory::Region(Some("eu".into()));
+    let mut world = archiving(shape, Archive::with_store(None, &eu, "lake".into()));
+    assert_stops_while_noted(&mut world, Duration::from_secs(65));
+}
