@@ -53,14 +53,18 @@ def main():
     # needs the previous release. Turn it on after a change to what servers send or store. See
     # journal/rolling-upgrades.md.
     parser.add_argument(
-        "--upgrade", action="store_true", help="begin on the previous release, and upgrade amid the faults"
+        "--upgrade",
+        nargs="?",
+        const="0.1.0",
+        metavar="RELEASE",
+        help="begin on that release, and upgrade amid the faults",
     )
     parser.add_argument("--keep", metavar="DIR", help="copy the record and the logs here")
     parser.add_argument("--judge", metavar="DIR", help="only judge a record that was kept")
     options = parser.parse_args()
     if options.judge:
         verdict(*examine(options.judge))
-    options.first_binary = previous() if options.upgrade else BINARY
+    options.first_binary = previous(release=options.upgrade) if options.upgrade else BINARY
     if not os.environ.get("IN_NAMESPACES"):
         os.execvpe(
             "unshare",
@@ -102,7 +106,7 @@ def main():
             options.seconds,
             retention=stage.has_retention,
             beside=[episodes.move_the_store] * ("move" in options.also)
-            + [upgrade.finalise] * options.upgrade,
+            + [upgrade.finalise] * bool(options.upgrade),
         )
         if options.upgrade:  # Only now are there commands.
             stage.storm(options.seconds / 2)

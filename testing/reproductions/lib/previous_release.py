@@ -1,4 +1,4 @@
-"""The previous release, as `scripts/previous-release` builds it from git's history."""
+"""An earlier release, as `scripts/previous-release` builds it from git's history."""
 
 import subprocess as sp
 import sys
@@ -10,9 +10,9 @@ SCRIPT = Path(__file__).resolve().parents[3] / "scripts/previous-release"
 NO_HISTORY = 77
 
 
-def previous(part="wrenfield"):
+def previous(part="wrenfield", release="0.1.0"):
     """The path of that part. Without the history, this names the skip and ends the script."""
-    done = sp.run([SCRIPT, part], capture_output=True, text=True)
+    done = sp.run([SCRIPT, part, release], capture_output=True, text=True)
     if done.returncode == NO_HISTORY:
         print(f"skipped: {done.stderr.strip().removeprefix('skipped ')}")
         sys.exit()

@@ -1,5 +1,5 @@
-"""Three years on, today's programs take over all that 470dfff1 left when its servers lost power: disks, the
-archive, folders, credentials, cursors and outboxes. That group had been restored twice, had split, and had
+"""Three years on, today's programs take over all that a release left when its servers lost power: disks, the
+archive, folders, credentials, cursors and outboxes. That group had been restored, had split, and had
 revoked and erased vehicles. The sink goes on from the offsets that it had committed."""
 
 import glob
@@ -54,4 +54,4 @@ assert tracker.drain(60) and group.query("tracker") == (["tracker-sent", "tracke
 os.environ["WRENFIELD_CREDENTIALS"] = "group/credentials/factory.enroller"
 group.enroll("newcomer")
 assert group.report("newcomer", ["hello"], patience=60)
-verdict(False, "all that 470dfff1 stored was read, before and after its upgrade")
+verdict(False, "all that the release stored was read, before and after its upgrade")

@@ -1,17 +1,18 @@
-"""Follows docs/upgrading.md on a group that 470dfff1 founded. Any server can go back until the upgrade is
+"""Follows docs/upgrading.md on a group that an earlier release founded. Any server can go back until the upgrade is
 finalised. After that the old binary is refused by name and changes nothing, and earlier copies still restore."""
 
 import glob
 import os
 import shutil
 import subprocess as sp
+import sys
 from pathlib import Path
 
 from group import BINARY, verdict
 from previous_release import previous
 from restore_rig import Fleet, wait_for
 
-OLD = previous()
+OLD = previous("wrenfield", *sys.argv[1:])
 
 
 def install(binary, *servers):
@@ -54,6 +55,8 @@ def old_binary_is_refused(reason, *args):
 
 group, sent = Fleet([1] * 5, binary=OLD).found(), []
 group.enroll("van")
+group.must("credential", "issue", "reader", "partner")
+partner = shutil.copytree(f"{group.dir}/credentials/partner.reader", f"{group.root}/partner")
 group.take_cold_copy()
 group.binary, group.installed = BINARY, dict.fromkeys(group.servers, OLD)
 # As on machines of their own, the servers' folders are out of the operator's reach.
@@ -75,9 +78,11 @@ for _ in range(2):
     assert "nothing is left to do" in group.must("upgrade", "--finalise")
 assert not any("upgrade" in line for line in group.status()["advice"])
 report()
+read = sp.run([OLD, "query", "van", "--credentials", partner], capture_output=True, text=True, timeout=120)
+assert read.returncode == 0 and all(it in read.stdout for it in sent), read
 group.kill(1)
-old_binary_is_refused("is in format 3", "server", "--config", group.config(1))
-old_binary_is_refused("its format is 24", "enroll", "another")
+old_binary_is_refused("is in format 4", "server", "--config", group.config(1))
+old_binary_is_refused("its format is 25", "enroll", "another")
 
 # An empty disk has nothing by which to refuse it.
 shutil.rmtree(group.data(1))
@@ -96,7 +101,7 @@ del group.config
 group.must_restore("--revoked", "/dev/null")
 group.await_health()
 assert "nothing is left to do" in group.must("upgrade", "--finalise")
-assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v3.*")) for it in group.servers)
+assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v4.*")) for it in group.servers)
 group.enroll("later")
 assert group.report("later", ["restored"], patience=60) and group.query("later") == (["restored"], 0)
 verdict(False, "servers went back until the upgrade was finalised, and the old binary was refused after that")

@@ -1,4 +1,4 @@
-"""What the scripts that make and open `470dfff1.tar.xz` share."""
+"""What the scripts that make and open a release's tarball share. Their argument is its commit."""
 
 import atexit
 import json
@@ -7,13 +7,15 @@ import re
 import shutil
 import socket
 import subprocess as sp
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
 from restore_rig import Fleet, wait_for
 
-TARBALL = Path(__file__).with_name("470dfff1.tar.xz")
+COMMIT = sys.argv[1] if sys.argv[1:] else "470dfff1"
+TARBALL = Path(__file__).with_name(f"{COMMIT}.tar.xz")
 # A group's directory names its servers' addresses and its store, so both must be the same wherever it is
 # unpacked. Every process runs in the folder that has `lake`.
 NET, LAKE = "127.251.47", "/proc/self/cwd/lake"

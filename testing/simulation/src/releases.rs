@@ -7,20 +7,23 @@
 
 use std::collections::BTreeSet;
 
-use directory::{Finalisation, GroupVersion, LogId, ServerId, Signed};
+use directory::{FormatNumbers, GroupVersion, LogId, ServerId, Signed};
 use server::{LogChange, Outbox, Request};
 
 use crate::World;
 
-// What release 0.1.0 can read. These are its numbers, and must not follow today's.
-const FRAME: u8 = 21;
+// What earlier releases can read. These are their numbers, and must not follow today's.
+const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23]);
+const MARKS: FormatNumbers<&str> = FormatNumbers(["wrenfield-v2", "wrenfield-v3", "wrenfield-v4"]);
+// Release 0.1.0's.
 const RAFT_MESSAGE: u8 = 7;
 const KINDS_OF_MESSAGE: u8 = 21;
 const ENTRY: u8 = 12;
-const MARK: &str = "wrenfield-v2.";
 type Header = (Option<(u64, u64)>, u64, u32, Option<u64>, u8);
 
 pub(crate) struct Releases {
+    /// The latest version that the release before the upgrade knows.
+    pub previous: GroupVersion,
     /// Those whose next process would be of the previous release.
     pub installed_previous: BTreeSet<ServerId>,
     started_previous: BTreeSet<ServerId>,
@@ -35,6 +38,7 @@ impl Releases {
         let is_unfinalised = founded_on < GroupVersion::CURRENT;
         let previous = BTreeSet::from_iter(servers.filter(|_| is_unfinalised));
         Self {
+            previous: founded_on.min(GroupVersion::V2),
             installed_previous: previous.clone(),
             started_previous: previous,
             is_unfinalised,
@@ -50,7 +54,14 @@ impl Releases {
     }
 
     pub fn can_read(&self, id: ServerId, frame: &[u8]) -> bool {
-        !self.started_previous.contains(&id) || is_of_previous_release(frame).is_some()
+        !self.started_previous.contains(&id) || self.is_of_previous_release(frame)
+    }
+
+    fn is_of_previous_release(&self, frame: &[u8]) -> bool {
+        match frame.first().and_then(|it| FRAMES.version_of(*it)) {
+            Some(version) if self.previous > GroupVersion::V1 => version <= self.previous,
+            _ => is_of_first_release(frame).is_some(),
+        }
     }
 
     /// For what is laid out by hand. Encoding anything else in a later version has panicked already.
@@ -60,9 +71,12 @@ impl Releases {
         }
         for (_, frame) in &out.frames {
             assert!(
-                is_of_previous_release(frame).is_some(),
+                self.is_of_previous_release(frame),
                 "server {id} sent a frame that the previous release cannot read: {frame:?}"
             );
+        }
+        if self.previous > GroupVersion::V1 {
+            return;
         }
         for (log, change) in out.log.iter().flat_map(|batch| &batch.changes) {
             if let (LogId::Shard(_), LogChange::Write(write)) = (log, change) {
@@ -78,8 +92,10 @@ impl Releases {
 }
 
 /// Goes by the frame's outline, and not by the fields of its messages.
-fn is_of_previous_release(frame: &[u8]) -> Option<()> {
-    let (_, mut rest) = postcard::take_from_bytes::<Header>(frame.strip_prefix(&[FRAME])?).ok()?;
+fn is_of_first_release(frame: &[u8]) -> Option<()> {
+    let (_, mut rest) =
+        postcard::take_from_bytes::<Header>(frame.strip_prefix(&[FRAMES.of(GroupVersion::V1)])?)
+            .ok()?;
     while let Some((&kind, after)) = rest.split_first() {
         let (length, after) = after.split_first_chunk()?;
         let body;
@@ -103,10 +119,13 @@ impl World {
         });
         if is_ready {
             self.trace(format_args!("the upgrade is finalised"));
-            let version = GroupVersion::CURRENT;
-            version.forbid_later_on_this_thread();
+            GroupVersion::CURRENT.forbid_later_on_this_thread();
             self.releases.is_unfinalised = false;
-            let signed = Signed::new(Finalisation { version }, self.founding.group, &self.root);
+            let signed = Signed::new(
+                self.founding.next_finalisation(),
+                self.founding.group,
+                &self.root,
+            );
             self.command(Request::Finalise(signed));
         }
         is_ready
@@ -116,11 +135,16 @@ impl World {
         !self.releases.is_unfinalised
     }
 
+    pub(crate) fn is_past_version_1(&self) -> bool {
+        self.is_finalised() || self.releases.previous > GroupVersion::V1
+    }
+
     /// Whether the previous release would refuse its disk.
     pub fn is_marked_as_upgraded(&self, id: ServerId) -> bool {
         let disk = self.machines[&id].disk.state();
         let names = disk.image.tree.list("").unwrap_or_default();
-        (names.iter()).any(|(name, _)| name.starts_with("wrenfield-v") && !name.starts_with(MARK))
+        let marked = |name: &str| MARKS.version_of(name.split_once('.')?.0);
+        (names.iter()).any(|(name, _)| marked(name) > Some(self.releases.previous))
     }
 
     /// Returns whether the binary that is installed can start.

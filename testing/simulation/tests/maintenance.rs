@@ -114,7 +114,7 @@ fn one_that_returns_after_two_others_have_died_waits_for_them_until_they_are_rem
 #[test]
 fn until_an_upgrade_is_finalised_they_wait_for_the_absent_server() {
     let shape = Shape {
-        founded_on: GroupVersion::PREVIOUS,
+        founded_on: GroupVersion::V1,
         ..Shape::calm(5, 1, VEHICLES)
     };
     let mut world = World::new(0, shape);

@@ -10,7 +10,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 fn on_the_previous_release() -> World {
     let shape = Shape {
-        founded_on: GroupVersion::PREVIOUS,
+        founded_on: GroupVersion::V1,
         ..Shape::calm(5, 1, 4)
     };
     let mut world = World::new(1, shape);
@@ -63,8 +63,8 @@ fn disks_from_before_the_upgrade_catch_up_with_it_even_after_running_the_previou
     assert!(world.finalise());
     world.run_until_whole(MINUTE);
 
-    restart(&mut world, 1, GroupVersion::PREVIOUS, OnDisk::Backup);
-    restart(&mut world, 2, GroupVersion::PREVIOUS, OnDisk::Empty);
+    restart(&mut world, 1, GroupVersion::V1, OnDisk::Backup);
+    restart(&mut world, 2, GroupVersion::V1, OnDisk::Empty);
     world.run_for(MINUTE / 4);
     world.run_until_acked(MINUTE / 4);
     assert!(!world.is_healthy(ServerId(1)) && !world.is_healthy(ServerId(2)));

@@ -133,7 +133,7 @@ fn shards_follow_their_vehicles_in_ten_windows_although_the_control_groups_leade
 #[test]
 fn an_upgraded_group_moves_nothing_until_it_is_finalised_and_then_survives_three_neighbours() {
     let shape = Shape {
-        founded_on: GroupVersion::PREVIOUS,
+        founded_on: GroupVersion::V1,
         periods_ms: &[500],
         ..Shape::calm(7, 1, 14)
     };

@@ -5,13 +5,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, GroupVersion, Invalid, Signed, Statement};
+use crate::{Directory, GroupVersion, Invalid, Signed, Statement, since_v3};
 
 /// The root's word that every server runs a release that knows `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Finalisation {
     pub version: GroupVersion,
+    /// The directory's `format` no longer says so.
+    #[serde(
+        default,
+        with = "since_v3",
+        skip_serializing_if = "since_v3::is_left_out"
+    )]
+    founded_on: GroupVersion,
 }
 
 impl Statement for Finalisation {
@@ -25,6 +32,18 @@ impl Directory {
         Self::FORMATS.version_of(self.format).unwrap_or_default()
     }
 
+    pub fn founded_on(&self) -> GroupVersion {
+        (self.finalisation.as_ref()).map_or(self.group_version(), |it| it.value.founded_on)
+    }
+
+    /// What the root signs to put this group on this release's formats.
+    pub fn next_finalisation(&self) -> Finalisation {
+        Finalisation {
+            version: GroupVersion::CURRENT,
+            founded_on: self.founded_on(),
+        }
+    }
+
     /// Raises the group version, and never lowers it. [`Directory::check`] judges the signature.
     pub fn finalise(&mut self, finalisation: &Signed<Finalisation>) {
         if finalisation.value.version > self.group_version() {
@@ -36,7 +55,7 @@ impl Directory {
     /// `other`'s roots must have been checked. Any of them may have signed, so a rollover need not sign again.
     pub(crate) fn check_group_version(&self, other: &Directory) -> Result<(), Invalid> {
         let founded_in = |it: &Directory| match it.finalisation {
-            Some(_) => Self::FORMATS.of(GroupVersion::PREVIOUS),
+            Some(_) => Self::FORMATS.of(it.founded_on()),
             None => it.format,
         };
         if founded_in(other) != founded_in(self) {

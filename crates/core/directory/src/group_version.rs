@@ -3,7 +3,7 @@
 //! Postcard is positional, so a reader must be told which fields to expect. Each container, such as a frame or a file,
 //! therefore begins with a number that stands for a [`GroupVersion`], and what it holds is encoded in that version's
 //! [scope](GroupVersion::scope). Serde passes no context down to a field, so the scope is a thread-local, which only
-//! the adapters in [`since_v2`](crate::since_v2) read. "Change a format" in CONTRIBUTING.md has the recipe.
+//! adapters such as [`since_v2`](crate::since_v2) read. "Change a format" in CONTRIBUTING.md has the recipe.
 
 use std::{cell::Cell, fmt};
 
@@ -15,12 +15,14 @@ pub enum GroupVersion {
     /// The formats of release 0.1.0.
     #[default]
     V1 = 1,
+    /// Those of release 0.2.0.
     V2 = 2,
+    V3 = 3,
 }
 
 /// The numbers by which one kind of container names each group version, in order.
 #[derive(Clone, Copy)]
-pub struct FormatNumbers<N>(pub [N; 2]);
+pub struct FormatNumbers<N>(pub [N; 3]);
 
 #[derive(Clone, Copy)]
 struct Scope {
@@ -45,16 +47,15 @@ thread_local! {
 }
 
 impl GroupVersion {
-    /// A new group starts on it.
-    pub const CURRENT: Self = Self::V2;
-    /// A group that the previous release made stays on it until its upgrade is finalised.
-    pub const PREVIOUS: Self = Self::V1;
+    /// A new group starts on it. One that an earlier release made stays on its own until its upgrade is finalised.
+    pub const CURRENT: Self = Self::V3;
 
     /// The latest that a server can run, by the release that its status names.
     pub fn latest_known_to(release: &str) -> Self {
         match release {
             "0.1.0" => Self::V1,
-            _ => Self::V2,
+            "0.2.0" => Self::V2,
+            _ => Self::V3,
         }
     }
 
@@ -75,7 +76,12 @@ impl GroupVersion {
     /// The earliest version that has room for `value`.
     pub fn needed_by(value: &impl Serialize) -> Self {
         let measure = || postcard::experimental::serialized_size(value);
-        Self::V1.enter(true, measure).err().unwrap_or(Self::V1)
+        // A field that one version leaves out may hold what needs a later one still.
+        let mut version = Self::V1;
+        while let Err(needed) = version.enter(true, measure) {
+            version = needed;
+        }
+        version
     }
 
     /// Encodes `value` in the earliest version that has room for it. So a value that an earlier release signed, tagged
@@ -140,7 +146,7 @@ impl<N: Copy + PartialEq> FormatNumbers<N> {
 
     /// `None` for a number that this release does not know.
     pub fn version_of(self, number: N) -> Option<GroupVersion> {
-        [GroupVersion::V1, GroupVersion::V2]
+        [GroupVersion::V1, GroupVersion::V2, GroupVersion::V3]
             .into_iter()
             .find(|&version| self.of(version) == number)
     }
@@ -156,7 +162,7 @@ impl TryFrom<u8> for GroupVersion {
     type Error = String;
 
     fn try_from(number: u8) -> Result<Self, String> {
-        (FormatNumbers([1, 2]).version_of(number))
+        (FormatNumbers([1, 2, 3]).version_of(number))
             .ok_or_else(|| format!("this wrenfield does not know group version {number}"))
     }
 }

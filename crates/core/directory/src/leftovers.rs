@@ -40,8 +40,7 @@ impl Directory {
     pub fn leftovers(&self) -> BTreeSet<Leftover> {
         let record = &self.leftover_record;
         let servers = self.layout.removed.difference(&record.wiped_servers);
-        let has_been_on_v1 =
-            self.group_version() == GroupVersion::V1 || self.finalisation.is_some();
+        let has_been_on_v1 = self.founded_on() == GroupVersion::V1;
         let has_earlier_stores = has_been_on_v1 && !record.are_earlier_stores_wiped;
         (servers.copied().map(Leftover::Server))
             .chain(record.left_stores.iter().cloned().map(Leftover::Store))

@@ -82,8 +82,7 @@ impl Mandate {
 impl Directory {
     /// `None` if anything is allowed, as it is until an upgrade from group version 1 has been finalised.
     pub fn mandate(&self) -> Option<&Mandate> {
-        let has_always_had_one =
-            self.group_version() >= GroupVersion::V2 && self.finalisation.is_none();
+        let has_always_had_one = self.founded_on() >= GroupVersion::V2;
         let signed = self.signed.mandate.as_ref().map(|it| &it.value);
         signed.or(has_always_had_one.then_some(&NOTHING))
     }

@@ -52,7 +52,7 @@ pub(crate) fn take<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
 
 /// One of `formats`, and then the value in the earliest group version that has room for it.
 pub(crate) fn to_versioned(formats: FormatNumbers<u8>, value: &impl Serialize) -> Bytes {
-    to_versioned_from(GroupVersion::PREVIOUS, formats, value)
+    to_versioned_from(GroupVersion::V1, formats, value)
 }
 
 /// Likewise, but in `earliest` or later. A message needs this, since its hints are dropped wherever they have no room.

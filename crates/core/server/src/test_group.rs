@@ -115,16 +115,16 @@ pub fn restored(is_open: bool, is_rehearsal: bool) -> (Directory, Vec<SeriesSecr
 /// The same group, had the previous release founded it.
 pub fn of_the_previous_release() -> Directory {
     Directory {
-        format: Directory::FORMATS.of(directory::GroupVersion::PREVIOUS),
+        format: Directory::FORMATS.of(directory::GroupVersion::V1),
         ..founding()
     }
 }
 
 /// That group, once its upgrade has been finalised.
 pub fn finalised() -> Directory {
-    let (mut directory, version) = (of_the_previous_release(), directory::GroupVersion::CURRENT);
+    let mut directory = of_the_previous_release();
     let (finalisation, root) = (
-        directory::Finalisation { version },
+        directory.next_finalisation(),
         wire::RootKey::from_seed(&[1; 32]),
     );
     directory.finalise(&directory::Signed::new(

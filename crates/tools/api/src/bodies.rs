@@ -199,7 +199,7 @@ pub struct PublicDirectory {
     /// Rises with each change.
     pub version: u64,
     /// Says which formats, and so which features, the group may use.
-    #[serde(default)]
+    #[serde(flatten, with = "crate::version_fields")]
     pub group_version: directory::GroupVersion,
     /// The sites, the members, and where each log is placed.
     pub layout: Layout,

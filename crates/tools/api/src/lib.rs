@@ -26,6 +26,7 @@ mod scope;
 pub mod share;
 mod trust;
 pub mod vehicles;
+mod version_fields;
 pub mod workshop;
 
 pub use bodies::{

@@ -28,7 +28,7 @@ impl Spell<'_> {
         }
         let (release, count) = match self.rng.random_bool(0.75) {
             true => (GroupVersion::CURRENT, self.rng.random_range(1..4)),
-            false => (GroupVersion::PREVIOUS, 1),
+            false => (self.world.releases.previous, 1),
         };
         let mut others = self.some_up(99..100);
         let installed = &self.world.releases.installed_previous;
@@ -53,7 +53,7 @@ impl Spell<'_> {
         };
         self.world.inflict(Fault::Kill(id));
         self.world
-            .inflict(Fault::Install(id, GroupVersion::PREVIOUS));
+            .inflict(Fault::Install(id, self.world.releases.previous));
         self.world.inflict(Fault::Restart(id, on));
         self.world
             .inflict(Fault::Install(id, GroupVersion::CURRENT));

@@ -347,10 +347,10 @@ mod tests {
     #[test]
     fn only_the_root_finalises_an_upgrade() {
         let mut gossip = Gossip::new(of_the_previous_release(), None, Vec::new());
-        let (thief, version) = (wire::RootKey::from_seed(&[9; 32]), GroupVersion::CURRENT);
+        let thief = wire::RootKey::from_seed(&[9; 32]);
         let mut forged = of_the_previous_release();
         forged.finalise(&directory::Signed::new(
-            directory::Finalisation { version },
+            forged.next_finalisation(),
             forged.group,
             &thief,
         ));
@@ -360,7 +360,7 @@ mod tests {
             gossip.hear(&forged, Vec::new(), true),
             Err(Invalid::Foreign)
         );
-        assert_eq!(gossip.directory().group_version(), GroupVersion::PREVIOUS);
+        assert_eq!(gossip.directory().group_version(), GroupVersion::V1);
     }
 
     #[test]

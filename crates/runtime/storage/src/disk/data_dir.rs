@@ -22,7 +22,7 @@ use super::unreadable::{FailedReads, GiveUp};
 use crate::{Failure, OpenError, Tuning, list};
 
 /// A release reads this number in the mark's name before it touches anything, and stops if it does not know it.
-const FORMATS: FormatNumbers<u32> = FormatNumbers([2, 3]);
+const FORMATS: FormatNumbers<u32> = FormatNumbers([2, 3, 4]);
 const MARK_PREFIX: &str = "wrenfield-v";
 pub const DIRECTORY_FILE: &str = "directory";
 
@@ -54,7 +54,7 @@ impl DataDir {
         let lock = lock_folder(path, |folder| folder.try_lock())?;
         // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
         let expected = owner_name(group, server);
-        let mut version = GroupVersion::PREVIOUS;
+        let mut version = GroupVersion::V1;
         let mark = mark_in(path, version, &expected);
         let was_empty = !has_log(path)?;
         match owner(path)? {

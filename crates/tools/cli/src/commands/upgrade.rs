@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use api::Client;
 use authority::{Authority, Paths};
-use directory::{Finalisation, GroupVersion, Mandate};
+use directory::Mandate;
 
 use crate::{
     archiving::Risks,
@@ -83,9 +83,7 @@ fn finalise(authority: &mut Authority, group: &mut Group) -> anyhow::Result<heal
         "nothing was changed: {}",
         describe(&before)
     );
-    let finalisation = authority.sign(Finalisation {
-        version: GroupVersion::CURRENT,
-    });
+    let finalisation = authority.sign(authority.directory().next_finalisation());
     eprintln!("finalising: from now on take no server back, even if this is interrupted");
     let unfinished =
         "the upgrade may have been finalised, so take no server back, and run this again";
@@ -144,7 +142,7 @@ mod tests {
         let upgrade = health::Upgrade::among(
             [ServerId(1)].into_iter(),
             &Default::default(),
-            GroupVersion::PREVIOUS,
+            directory::GroupVersion::V1,
         );
         let said = describe(&upgrade);
         assert!(
