@@ -8,6 +8,7 @@ use std::{
 };
 
 use directory::{Credential, Identity, Signed};
+use keys::WallTime;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use server::{
@@ -55,11 +56,18 @@ struct Letter {
     /// The state in which an answer has said that it ended.
     ended: Option<State>,
     followed: Option<State>,
+    /// The date that an answer has given its result.
+    done_at: Option<WallTime>,
+    /// Likewise for its hold.
+    held_at: Option<WallTime>,
     is_finished: bool,
 }
 
-fn result_of(payload: &[u8]) -> Vec<u8> {
-    Vec::from_iter(payload.iter().rev().take(wire::MAX_RESULT_BYTES).copied())
+/// No two vehicles give the same, so a search for its bytes can tell whose it is.
+fn result_of(session: SessionId, payload: &[u8]) -> Vec<u8> {
+    let bytes = payload.iter().rev().take(wire::MAX_RESULT_BYTES);
+    let mask = session.0.to_le_bytes().into_iter().cycle();
+    bytes.zip(mask).map(|(byte, mask)| byte ^ mask).collect()
 }
 
 fn was_never_offered(state: State) -> bool {
@@ -152,6 +160,8 @@ impl World {
                 accepted: None,
                 ended: None,
                 followed: None,
+                done_at: None,
+                held_at: None,
                 is_finished: false,
             };
             post.letters.insert((session, command.id), letter);
@@ -200,12 +210,30 @@ impl World {
         self.transmit(vehicle);
     }
 
+    /// Those of the session's results that answers have shown, each with its date.
+    pub(crate) fn results_of(&self, session: SessionId) -> Vec<(WallTime, Vec<u8>)> {
+        let letters = self.post.iter().flat_map(|it| &it.letters);
+        let its = letters.filter(|(key, _)| key.0 == session);
+        its.filter_map(|(_, it)| Some((it.done_at?, result_of(session, &it.payload))))
+            .collect()
+    }
+
+    /// Just after the last of those, and of its holds. That is what `erase` gives.
+    pub(crate) fn end_of_erasable_mail(&self, session: SessionId) -> WallTime {
+        let letters = self.post.iter().flat_map(|it| &it.letters);
+        let its = letters.filter(|(key, _)| key.0 == session);
+        let last = its.filter_map(|(_, it)| it.done_at.max(it.held_at)).max();
+        WallTime(last.unwrap_or_default().0 + 1)
+    }
+
     /// A restore may have lost any acceptance, cancellation or result.
     pub(crate) fn allow_for_lost_mail(&mut self) {
+        // A vehicle may then give a result again.
+        self.erased.results.clear();
         if let Some(post) = &mut self.post {
             post.calls.clear();
             for letter in post.letters.values_mut() {
-                (letter.accepted, letter.ended) = (None, None);
+                (letter.accepted, letter.ended, letter.done_at) = (None, None, None);
             }
         }
     }
@@ -272,7 +300,7 @@ impl World {
             {
                 let (key, result) = (
                     (van.vehicle.session(), command.id),
-                    result_of(command.payload),
+                    result_of(van.vehicle.session(), command.payload),
                 );
                 inbox.finish(&result).expect("memory does not fail");
                 post.letters
@@ -341,10 +369,16 @@ impl World {
             let letter = post.letters.get_mut(&(*session, id)).expect("it was sent");
             let was_handed = (post.handed.get(session)).is_some_and(|it| it.contains(&id));
             letter.accepted.get_or_insert(now);
+            if state == State::Held {
+                letter.held_at = Some(progress.changed);
+            }
             let is_true = match state {
                 State::Received => was_handed,
                 State::Done => {
-                    let result = result_of(&letter.payload);
+                    let result = result_of(*session, &letter.payload);
+                    if progress.result.is_some() {
+                        letter.done_at = Some(progress.changed);
+                    }
                     letter.is_finished
                         && (progress.result.as_ref()).map_or(may_be_erased, |it| *it == result)
                 }

@@ -8,7 +8,7 @@ use server::{
     mail::{self, Action, MAX_PENDING, Refused, Sending, State},
 };
 use wire::{CommandId, Handled};
-use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, World};
+use wrenfield_simulation::{Damage, Fault, OnDisk, Shape, SplitStep, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -349,6 +349,116 @@ fn a_new_key_holds_commands_and_an_erasure_destroys_them_and_the_results() {
     assert!(commands.iter().all(|it| it.progress.result.is_none()));
     assert_eq!(states(&mut world, 0), [State::Done, State::Cancelled]);
     assert_eq!(world.audit_commands(true), 3);
+}
+
+fn finish_operations(world: &mut World) {
+    world.run_until(2 * TIMEOUT, |world| {
+        (!world.has_done_all_commands()).then(|| "an operator's command is unfinished".into())
+    });
+}
+
+fn results(world: &mut World, vehicle: usize) -> usize {
+    let commands = world.act_on(vehicle, Action::Look, None).commands;
+    commands.iter().flat_map(|it| &it.progress.result).count()
+}
+
+/// Bug 890.
+#[test]
+fn a_purge_leaves_no_byte_of_a_result_on_any_disk_or_in_the_store() {
+    let cases: [fn(&mut World); 5] = [
+        |world| report(world, [0]),
+        |_| {},
+        |world| split_shard_of(world, 0),
+        |world| {
+            world.inflict(Fault::Revoke(0));
+            world.run_for(15 * SECOND);
+            world.inflict(Fault::FreshRekey);
+            world.run_for(15 * SECOND);
+        },
+        |world| {
+            report(world, [0]);
+            carry_out(world, Request::Compact { id: 2 });
+            finish_operations(world);
+            let (server, shard) = (world.shard_servers(0)[4], world.shard_of(0));
+            let path = format!("shards/{shard}/checkpoint");
+            world.inflict(Fault::Kill(server));
+            world.inflict(Fault::DamageFile(
+                server,
+                path,
+                Damage::Flip { offset: 20, bit: 1 },
+            ));
+            world.inflict(Fault::Restart(server, OnDisk::Kept));
+        },
+    ];
+    for meanwhile in cases {
+        let mut world = small(31);
+        world.set_archive(Archive::new("lake".into(), 3600));
+        world.erase_now(0);
+        finish_operations(&mut world);
+        send(&mut world, 0, "", b"where are you just now?");
+        world.check_mailbox(0);
+        world.run_for(15 * SECOND);
+        assert_eq!(results(&mut world, 0), 1);
+        meanwhile(&mut world);
+        carry_out(&mut world, Request::Compact { id: 1 });
+        finish_operations(&mut world);
+        assert!(world.trace_of_results(0).is_some());
+
+        world.erase_now(0);
+        finish_operations(&mut world);
+
+        assert_eq!(world.trace_of_results(0), None);
+    }
+}
+
+/// Bug 905.
+#[test]
+fn an_erasure_during_a_split_cancels_no_queued_command() {
+    // Each page of the split then has one session.
+    let shape = Shape {
+        flush_bytes: 8 << 10,
+        ..Shape::calm(3, 2, 120)
+    };
+    let mut world = running(32, shape);
+    let parent = world.shard_of(0);
+    let vehicles = Vec::from_iter((0..120).filter(|it| world.shard_of(*it) == parent));
+    vehicles
+        .iter()
+        .for_each(|it| _ = send(&mut world, *it, "", b"unlock"));
+    world.split(parent);
+    assert!(world.run_until_step(parent, SplitStep::Closed, TIMEOUT));
+
+    vehicles.iter().for_each(|it| world.erase(*it));
+    finish_operations(&mut world);
+
+    for vehicle in vehicles {
+        assert_eq!(states(&mut world, vehicle), [State::Queued]);
+    }
+}
+
+/// Bug 906.
+#[test]
+fn a_repeat_of_an_erasure_spares_later_results() {
+    let mut world = small(33);
+    send(&mut world, 0, "", b"earlier");
+    drive(&mut world, 0);
+    assert_eq!(results(&mut world, 0), 1);
+    let erase = Request::Erase {
+        session: world.session_of(0),
+        below: world.acked(0),
+        scope: directory::ErasureScope::All,
+        mail_before: Default::default(),
+    };
+    world.erase(0);
+    finish_operations(&mut world);
+    assert_eq!(results(&mut world, 0), 0);
+    send(&mut world, 0, "", b"later");
+    drive(&mut world, 0);
+
+    world.command(erase);
+    finish_operations(&mut world);
+
+    assert_eq!(results(&mut world, 0), 1);
 }
 
 #[test]

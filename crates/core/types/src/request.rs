@@ -114,6 +114,10 @@ pub enum Request {
         below: u64,
         /// What it means for the reports of a history that has been lost, or that the group goes back to.
         scope: directory::ErasureScope,
+        /// Its results and held commands go too, if they last changed before this. With 0, it is the date on which
+        /// those reports were first erased.
+        #[serde(with = "directory::since_v3")]
+        mail_before: keys::WallTime,
     },
     /// Destroys a session's erased reports now, with all others that wait in its shards. Done once they are gone.
     Purge {

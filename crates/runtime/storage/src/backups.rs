@@ -221,7 +221,7 @@ fn held_as_witnessed(
     let Some(hold) = find_or_rule_out(look, witness)? else {
         return Ok(BTreeSet::new());
     };
-    let backups = store.list(&format!("group-{group:016x}/backups/{shard}"))?;
+    let backups = store.list(&self::folder(group, shard))?;
     if (backups.iter()).any(|it| hold.modified + HOLD_LASTS <= it.modified) {
         return Ok(BTreeSet::new());
     }
@@ -231,13 +231,18 @@ fn held_as_witnessed(
 }
 
 pub(crate) fn ranks(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Rank>, Error> {
-    let listed = store.names(&format!("group-{group:016x}/backups/{shard}"))?;
+    let listed = store.names(&folder(group, shard))?;
     let ranks = listed.iter().filter_map(|it| Rank::from_name(it));
     Ok(ranks.collect())
 }
 
+/// Where a shard's backups are.
+pub fn folder(group: u64, shard: ShardId) -> String {
+    format!("group-{group:016x}/backups/{shard}")
+}
+
 pub(crate) fn path(group: u64, shard: ShardId, rank: Rank) -> String {
-    format!("group-{group:016x}/backups/{shard}/{rank}")
+    format!("{}/{rank}", folder(group, shard))
 }
 
 fn holds(group: u64, shard: ShardId) -> String {

@@ -284,6 +284,10 @@ pub struct Erase {
     /// have been lost then goes too. If `below` is still the count, this is taken for granted.
     #[serde(default)]
     pub all: bool,
+    /// The vehicle's results and held commands go too, if their `changed_ms` is less than this. Without it, they go if
+    /// they are from before these reports were first erased. It needs group version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commands_before_ms: Option<WallTime>,
 }
 
 /// What one server has left of the shards that it once held.

@@ -476,8 +476,15 @@ impl Client {
 
     /// Once this is done, no reader is given the session's reports before `below`. Their bytes go within 30 days.
     pub fn erase(&self, session: SessionId, below: u64) -> Result<Progress, Error> {
-        let all = false;
-        self.erase_as(session, &Erase { below, all })
+        let (all, commands_before_ms) = (false, None);
+        self.erase_as(
+            session,
+            &Erase {
+                below,
+                all,
+                commands_before_ms,
+            },
+        )
     }
 
     /// Likewise, saying what it means for other histories.

@@ -32,8 +32,9 @@ pub fn delete_those_awaited(leader: &Client, shard: ShardId, url: &str) -> anyho
             .and_then(|(_, id)| id.parse().ok())
             .map(ShardId);
         ensure!(
-            its.is_some_and(|its| folder == Object::folder(directory.group, its)
-                && (its == shard || is_lost(its))),
+            folder == storage::backups::folder(directory.group, shard)
+                || its.is_some_and(|its| folder == Object::folder(directory.group, its)
+                    && (its == shard || is_lost(its))),
             "that is not the folder of shard {shard}"
         );
         archive::credentials_in_environment().context("this command has no key to the store")?;

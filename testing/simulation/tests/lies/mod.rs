@@ -213,6 +213,7 @@ fn stir(world: &mut World, rng: &mut ChaCha8Rng) {
             session,
             below: 2,
             scope: directory::ErasureScope::All,
+            mail_before: Default::default(),
         },
         16 => Request::Purge { session },
         17 => Request::Retain {

@@ -8,7 +8,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 
-use keys::GroupTime;
+use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
@@ -37,6 +37,16 @@ pub struct Erasure {
     pub flushes: u64,
     pub at: GroupTime,
     pub asked: Asked,
+    /// The results and held commands that last changed before this are erased. They lie in checkpoints and backups
+    /// too, so `flushes` then takes in the present flush, even if that has no report. It is 0 if no mail is meant.
+    #[serde(with = "crate::since_v3")]
+    pub mail_before: WallTime,
+}
+
+impl Erasure {
+    pub fn is_of_mail(&self) -> bool {
+        self.mail_before > WallTime(0)
+    }
 }
 
 /// A stretch of a group's life in which no log was taken back: its history, and its count of unsafe recoveries.
@@ -145,6 +155,18 @@ impl Erasures {
         place.map_or(0, |place| self.all()[*place as usize].below)
     }
 
+    /// The session's greatest [`Erasure::mail_before`].
+    pub fn mail_before(&self, session: SessionId) -> WallTime {
+        let known = self.all()[..self.count_through(session) as usize].iter();
+        let dates = known.filter(|it| it.session == session);
+        dates.map(|it| it.mail_before).max().unwrap_or_default()
+    }
+
+    /// The last of the first `count` that is of mail. No checkpoint or backup from before it may stay.
+    pub fn last_of_mail(&self, count: u32) -> Option<&Erasure> {
+        (self.all()[..count as usize].iter()).rfind(|it| it.is_of_mail())
+    }
+
     /// How many erasures there are up to and including the session's latest.
     pub fn count_through(&self, session: SessionId) -> u32 {
         self.list.places.get(&session).map_or(0, |place| place + 1)
@@ -184,9 +206,14 @@ impl Erasures {
     /// It never takes back any of an earlier one.
     pub fn add(&mut self, erasure: Erasure) {
         let (place, below) = (self.count(), erasure.below.max(self.below(erasure.session)));
+        let flushes = erasure.flushes.max(self.flushes_of(place));
         let list = Arc::make_mut(&mut self.list);
         list.places.insert(erasure.session, place);
-        list.all.push(Erasure { below, ..erasure });
+        list.all.push(Erasure {
+            below,
+            flushes,
+            ..erasure
+        });
     }
 
     /// For a child that is opening. It has none of those reports, so it has nothing to purge.
@@ -303,6 +330,7 @@ mod tests {
             flushes: manifest.flushes(),
             at: GroupTime(0),
             asked: Asked::default(),
+            mail_before: WallTime(0),
         });
         manifest.begin_purge();
     }
@@ -431,6 +459,7 @@ mod tests {
             flushes: 1,
             at: GroupTime(0),
             asked: Asked::default(),
+            mail_before: WallTime(0),
         });
         ours.begin_purge();
         assert_eq!(ours.erasures.rewritten(), 1);

@@ -285,6 +285,8 @@ pub(crate) enum Call {
         session: SessionId,
         below: u64,
         scope: directory::ErasureScope,
+        #[serde(with = "directory::since_v3")]
+        mail_before: keys::WallTime,
     },
     /// Answered once it is done.
     Purge {

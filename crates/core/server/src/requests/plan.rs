@@ -218,10 +218,17 @@ fn plan_as_listed(
         }
         Request::ClearAlarms(Some(session)) => to_shard(session, Call::ClearAlarms(Some(session))),
         Request::ClearAlarms(None) => to_open_shards(Call::ClearAlarms(None)),
+        Request::Erase { mail_before, .. }
+            if mail_before.0 > 0
+                && gossip.directory().group_version() < directory::GroupVersion::V3 =>
+        {
+            Err(Refusal::NotFinalised)
+        }
         Request::Erase {
             session,
             below,
             scope,
+            mail_before,
         } => {
             let roots = match gossip.directory().keepers_of(session.prefix()) {
                 keepers if !keepers.is_empty() => keepers,
@@ -231,6 +238,7 @@ fn plan_as_listed(
                 session,
                 below,
                 scope,
+                mail_before,
             };
             Ok((call, roots.into_iter().map(LogId::Shard).collect()))
         }

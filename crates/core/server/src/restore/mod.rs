@@ -25,7 +25,10 @@ pub use self::{
 };
 use crate::{
     Backup, Checkpoint,
-    shard::state::{Stage, restore::Restored},
+    shard::state::{
+        Stage,
+        restore::{Erased, Restored},
+    },
 };
 
 /// What a restore has of one shard.
@@ -74,16 +77,13 @@ pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clon
     roots.into_iter().collect()
 }
 
-/// How many of each session's first reports some backup of one history says are erased.
-fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<SessionId, u64> {
-    let mut erased = BTreeMap::new();
-    for manifest in backups.into_iter().filter_map(Backup::manifest) {
-        for erasure in manifest.erasures.all() {
-            let below = erased.entry(erasure.session).or_default();
-            *below = erasure.below.max(*below);
-        }
-    }
-    erased
+/// What some backup of one history says is erased.
+fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Erased {
+    let manifests = Vec::from_iter(backups.into_iter().filter_map(Backup::manifest));
+    let erasures = manifests.iter().flat_map(|it| it.erasures.all());
+    erasures
+        .map(|it| (it.session, it.below, it.mail_before))
+        .collect()
 }
 
 /// Replaces the shards of a newly founded `layout`. There must be a backup. Reports may be lost up to `date`,

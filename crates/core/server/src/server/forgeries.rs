@@ -401,6 +401,7 @@ fn no_false_number_in_a_shards_history_crashes_a_follower() {
         uploads: [0; 3],
     };
     let erase = |below| Command::Erase {
+        mail_before: Default::default(),
         session: SessionId(1),
         below,
         asked: Default::default(),

@@ -169,7 +169,7 @@ impl Shard {
                     0
                 };
                 for erasure in erasures.drain(erasures.len().saturating_sub(count)..) {
-                    leader.repeat_erasure(&erasure, &view);
+                    leader.repeat_erasure(&erasure, &view, cx);
                 }
                 is_done &= keys.is_empty()
                     && erasures.is_empty()

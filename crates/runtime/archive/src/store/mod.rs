@@ -501,7 +501,6 @@ impl Store {
             for entry in unless_gone(fs::read_dir(within))?.into_iter().flatten() {
                 let entry = entry?;
                 if let Some((name, _)) = entry.file_name().to_string_lossy().split_once('#')
-                    && name.ends_with(".parquet")
                     && let Some(metadata) = unless_gone(entry.metadata())?
                 {
                     found.push((name.to_owned(), metadata.modified()?, entry.file_name()));

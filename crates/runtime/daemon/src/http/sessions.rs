@@ -1,5 +1,7 @@
 //! The calls that find, register, revoke or erase a vehicle, or give it a new key.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use api::{
     Erase, Identity, PublicDirectory, RegisterQuery, Registration, ReplaceKeyQuery, RevokeQuery,
     Vehicle,
@@ -140,6 +142,13 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         let why = format!("session {session} has saved only {saved} reports");
         return Err(Failure::new(StatusCode::CONFLICT, why));
     }
+    let mail_before = erase.commands_before_ms.unwrap_or_default();
+    let latest = host::time::date() + server::mail::MAX_CLOCK_LEAD;
+    if Duration::from_millis(mail_before.0) > latest.duration_since(UNIX_EPOCH).unwrap_or_default()
+    {
+        let why = "commands_before_ms is in the future; give one more than a command's changed_ms";
+        return Err(Failure::new(StatusCode::CONFLICT, why));
+    }
     let scope = match erase.all || below == saved {
         true => directory::ErasureScope::All,
         false => directory::ErasureScope::Numbered,
@@ -151,6 +160,7 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
             session,
             below,
             scope,
+            mail_before,
         },
     )
     .await

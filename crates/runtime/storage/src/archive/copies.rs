@@ -102,7 +102,12 @@ fn find(
             object.id.segment.purged = object.id.segment.purged.min(erasures);
             manifest.has_purged(object)
         };
-        if objects.any(has_erased_reports) {
+        let has_erased_mail = (manifest
+            .erasures
+            .last_of_mail(manifest.erasures.rewritten()))
+        .is_some()
+            && crate::backups::latest_of(store, copy, shard)?.is_some();
+        if has_erased_mail || objects.any(has_erased_reports) {
             return Ok(Some((copy, is_original)));
         }
     }

@@ -8,8 +8,8 @@ use directory::{Manifest, Object};
 use server::Sweep;
 use wire::ShardId;
 
-use super::{Connection, connect, names::lost_shards};
-use crate::shared::Shared;
+use super::{Connection, connect, earlier_backups, names::lost_shards};
+use crate::{backups, shared::Shared};
 
 /// What stands between a purge and its end.
 pub(super) enum Left {
@@ -28,13 +28,23 @@ pub(super) fn purge(
     may_delete: bool,
 ) -> Result<Left, Error> {
     let lost_shards = lost_shards(shared, connection, sweep.shard)?;
-    for shard in lost_shards.into_iter().chain([sweep.shard]) {
-        let folder = Object::folder(connection.group, shard);
-        let is_doomed =
-            |object| shard != sweep.shard || !is_known_to_be_clean(&sweep.manifest, object);
+    let doomed_backups = earlier_backups::doomed(shared, sweep);
+    let of_backups =
+        (doomed_backups.iter()).map(|_| (backups::folder(connection.group, sweep.shard), None));
+    let shards = lost_shards.into_iter().chain([sweep.shard]);
+    let of_objects = shards.map(|it| (Object::folder(connection.group, it), Some(it)));
+    for (folder, objects_of) in of_objects.chain(of_backups) {
+        let is_doomed = |name: &str| match objects_of {
+            Some(shard) => Object::from_name(name).is_some_and(|it| {
+                shard != sweep.shard || !is_known_to_be_clean(&sweep.manifest, it)
+            }),
+            None => doomed_backups
+                .as_ref()
+                .is_some_and(|is_doomed| is_doomed(name)),
+        };
         let doomed = || {
             let mut versions = connection.store.earlier_versions(&folder)?;
-            versions.retain(|it| Object::from_name(&it.name).is_some_and(is_doomed));
+            versions.retain(|it| is_doomed(&it.name));
             Ok::<_, Error>(versions)
         };
         let left = doomed().and_then(|mut versions| {

@@ -6,6 +6,7 @@
 mod back_up;
 mod check;
 pub mod copies;
+mod earlier_backups;
 mod earlier_versions;
 mod fence;
 mod footprints;

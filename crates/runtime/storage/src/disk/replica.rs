@@ -117,6 +117,17 @@ impl Replica {
         Ok(())
     }
 
+    /// Those that were set aside have the mailboxes as they were then.
+    pub fn delete_damaged_checkpoints(&self) -> Result<(), Failure> {
+        for path in crate::list(&self.path)? {
+            let name = path.file_name().and_then(|it| it.to_str());
+            if name.is_some_and(|it| it.starts_with(CHECKPOINT) && it.ends_with(".damaged")) {
+                fs::remove_file(&path).map_err(Failure::writing(&path))?;
+            }
+        }
+        Ok(sync_folder(&self.path)?)
+    }
+
     /// Keeps the folder from being deleted, unless it is about to be. Flushes and checkpoints need not
     /// call this, since its deletion waits behind them.
     pub fn hold(&self) -> Option<RwLockReadGuard<'_>> {

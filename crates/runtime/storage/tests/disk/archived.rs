@@ -346,6 +346,7 @@ fn a_server_that_has_not_heard_of_a_purge_sends_nothing_once_that_has_swept_the_
     assert!(matches!(upload(1), server::Transferred::Uploaded { .. }));
 
     manifest.erasures.add(directory::Erasure {
+        mail_before: Default::default(),
         session: BULK,
         below: 1,
         flushes: 1,

@@ -3,7 +3,9 @@
 use anyhow::{anyhow, ensure};
 use api::{Client, Refusal};
 use authority::{Name, Paths};
-use directory::ServerId;
+use directory::{GroupVersion, ServerId};
+use keys::WallTime;
+use server::mail::State;
 use wire::SessionId;
 
 use crate::{
@@ -87,19 +89,28 @@ impl Erase {
         let count = summary.reports.saturating_sub(summary.erased);
         let reports = text::count(count, "report");
         let may_have_uncounted = count == 0 && directory.has_lost_a_history();
+        let mail = Mail::of(&mut group, session, directory.group_version)?;
+        let mut harms = Vec::new();
         if may_have_uncounted {
-            self.consent.ask(&format!(
+            harms.push(format!(
                 "This destroys any reports of {name} (session {session}) that a restore or an unsafe recovery has left \
                  in the archive, for good. It has no others that are not erased already."
-            ))?;
+            ));
         } else if count > 0 {
-            self.consent.ask(&format!(
+            harms.push(format!(
                 "This destroys {reports} of {name} (session {session}), for good: all that it has saved, less any that have expired."
-            ))?;
+            ));
+        }
+        if let Some(mail) = &mail.doomed {
+            harms.push(format!("This destroys {mail} in the mailbox of {name}."));
+        }
+        if !harms.is_empty() {
+            self.consent.ask(&harms.join(" "))?;
         }
         let erase = api::Erase {
             below: summary.reports,
             all: true,
+            commands_before_ms: mail.before,
         };
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
         let changes = self.hide(&mut group, session, &erase)?;
@@ -110,6 +121,15 @@ impl Erase {
             0 => println!("{name} has no reports that are not erased already"),
             _ => println!("erased {reports} of {name}"),
         }
+        if let Some(mail) = &mail.doomed {
+            println!("erased {mail} in its mailbox");
+        }
+        if directory.group_version == GroupVersion::V2 {
+            eprintln!(
+                "warning: the bytes of any commands and results of {name} stay until the group's upgrade is finalised. \
+                 See `wrenfield upgrade`, and then repeat this"
+            );
+        }
         if self.now {
             destroy(&mut group, session)?;
             changes.confirm(&mut group, CHANGE, REPEAT)?;
@@ -117,7 +137,7 @@ impl Erase {
             println!(
                 "their bytes are gone from the group's servers, and from its folder in the archive"
             );
-        } else if count > 0 || may_have_uncounted {
+        } else if !harms.is_empty() {
             println!(
                 "their bytes will be gone within 30 days; to destroy them now, repeat this with --now"
             );
@@ -158,7 +178,11 @@ impl Erase {
         self.consent.ask(&format!(
             "This destroys whatever is left of the reports of {name} (session {session}), {why}."
         ))?;
-        let erase = api::Erase { below, all: true };
+        let erase = api::Erase {
+            below,
+            all: true,
+            commands_before_ms: None,
+        };
         let changes = self.hide(group, session, &erase)?;
         println!("erased whatever was left of the reports of {name}");
         if self.now {
@@ -178,6 +202,7 @@ impl Erase {
         let erase = api::Erase {
             below: 0,
             all: true,
+            commands_before_ms: None,
         };
         purge(group, |server| server.erase_as(session, &erase)).map_err(|error| {
             match error.downcast_ref() {
@@ -196,6 +221,35 @@ impl Erase {
             "their bytes are gone from this group's folder in the archive; wipe the disks of any server that the restore left out"
         );
         Ok(())
+    }
+}
+
+/// What an erasure would take from a vehicle's mailbox.
+#[derive(Default)]
+struct Mail {
+    /// In words, if there is anything.
+    doomed: Option<String>,
+    /// Spares what comes after the operator was asked.
+    before: Option<WallTime>,
+}
+
+impl Mail {
+    fn of(group: &mut Group, session: SessionId, version: GroupVersion) -> anyhow::Result<Self> {
+        if version < GroupVersion::V2 {
+            return Ok(Self::default());
+        }
+        let mut commands = group.ask(|server| server.mailbox(session))?.commands;
+        commands.retain(|it| it.result.is_some() || it.state == State::Held);
+        let held = commands.iter().filter(|it| it.state == State::Held).count();
+        let counts = [(commands.len() - held, "result"), (held, "held command")];
+        let counts = counts.iter().filter(|(count, _)| *count > 0);
+        let words = Vec::from_iter(counts.map(|&(count, what)| text::count(count as u64, what)));
+        // Even if the mailbox has none, the disks may have those that it has forgotten.
+        let latest = commands.iter().map(|it| it.changed_ms.0).max().unwrap_or(0);
+        Ok(Self {
+            doomed: (!words.is_empty()).then(|| words.join(" and ")),
+            before: (version >= GroupVersion::V3).then_some(WallTime(latest + 1)),
+        })
     }
 }
 

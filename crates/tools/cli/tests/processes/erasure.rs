@@ -385,3 +385,31 @@ fn a_purge_deletes_earlier_versions_from_a_real_s3_server() {
     assert_eq!(replaced.into_iter().find(|it| is_left(it)), None);
     assert_eq!(group.query(&name), neighbour.reports);
 }
+
+/// Bugs 890 and 906.
+#[test]
+fn erase_asks_before_it_destroys_a_result_and_then_leaves_no_byte_of_it() {
+    let group = Group::new();
+    let result = format!("@@{:032x}", rand::rng().random::<u128>());
+    let needles = Needles([*result.as_bytes().first_chunk().unwrap()].into());
+    group.run("enroll van");
+    group.start("send van", "its only report").succeeds();
+    group.run("erase van --yes");
+    group.run("credential issue sender dispatch");
+    group.run(&format!("command send van --payload {result}"));
+    group.run("receive van --exec cat");
+    group.run("compact");
+
+    assert_mentions(&group.start("erase van", "").fails(), &["1 result"]);
+    assert!(any_is(
+        &needles.found_in(&group.path("wrenfield-group/servers")),
+        "shards",
+        "checkpoint"
+    ));
+
+    group.run("erase van --now --yes");
+    assert_eq!(
+        needles.found_in(&group.path("wrenfield-group/servers")),
+        BTreeSet::new()
+    );
+}

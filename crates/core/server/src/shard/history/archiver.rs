@@ -146,6 +146,7 @@ impl Archiver {
                 session,
                 below: 0,
                 asked,
+                mail_before: Default::default(),
             });
         }
         if count > 0 && self.to_repeat.is_empty() {

@@ -18,6 +18,8 @@ pub(super) struct HistoryLeader {
     left_behind: LeftBehind,
     /// How many erasures were due when it last asked for a purge.
     pub purge_asked_at: Option<u32>,
+    /// How many flushes the shard had when a purge last needed one more.
+    pub checkpoint_asked_at: Option<u64>,
 }
 
 impl HistoryLeader {
@@ -30,6 +32,7 @@ impl HistoryLeader {
             loss_check: LossCheck::default(),
             left_behind: LeftBehind::default(),
             purge_asked_at: None,
+            checkpoint_asked_at: None,
         }
     }
 

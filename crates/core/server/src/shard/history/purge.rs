@@ -9,6 +9,8 @@
 //! | 5 | The leader | Sweeps the old objects from the store, and has the other holders confirm it | `archiver`, `store_checks` |
 //! | 6 | The leader | Records that those erasures are finished | here |
 //!
+//! Erased mail lies in checkpoints and backups too, so its purge also ends a flush, and deletes the earlier backups.
+//!
 //! Step 4 follows from the manifest alone, so a server that returns on an old disk does it again by itself.
 
 use std::time::Duration;
@@ -47,6 +49,13 @@ impl HistoryLeader {
         let has_waited = waiting.is_some_and(|it| view.time >= Some(it.at + Erasures::PURGE_AFTER));
         if has_waited && self.purge_asked_at.replace(erasures.due()) != Some(erasures.due()) {
             out.commands.push(Command::Purge);
+        }
+        // Erased mail is in the last checkpoint, and `Purge` ends only a flush that has reports.
+        let flushes = view.manifest().flushes();
+        if flushes < erasures.flushes_of(erasures.due())
+            && self.checkpoint_asked_at.replace(flushes) != Some(flushes)
+        {
+            out.commands.push(Command::Checkpoint);
         }
         if erasures.finished() < erasures.rewritten() {
             let holders = self.coordinator.wiped(view.layout());

@@ -165,6 +165,9 @@ pub(crate) enum Command {
         session: SessionId,
         below: u64,
         asked: directory::Asked,
+        /// See [`directory::Erasure`]. Other commands change the mailbox.
+        #[serde(with = "directory::since_v3")]
+        mail_before: keys::WallTime,
     },
     /// Has every erasure so far purged. It ends the present flush, and has every flush so far compacted.
     Purge,

@@ -174,7 +174,8 @@ impl State {
                     session,
                     below,
                     asked,
-                } => self.erase(session, below, asked),
+                    mail_before,
+                } => self.erase(session, below, asked, mail_before),
                 Command::Purge => {
                     Arc::make_mut(&mut self.manifest).begin_purge();
                     (effects.flush, effects.compact) = (true, true);
@@ -225,8 +226,10 @@ impl State {
         Arc::make_mut(&mut self.manifest).cuts.push(cut);
     }
 
-    fn erase(&mut self, session: SessionId, below: u64, asked: Asked) {
-        if !self.manifest.would_erase(session, below, &asked) {
+    fn erase(&mut self, session: SessionId, below: u64, asked: Asked, mail_before: WallTime) {
+        if !self.manifest.would_erase(session, below, &asked)
+            && mail_before <= self.manifest.erasures.mail_before(session)
+        {
             return;
         }
         let has_unflushed = self.timeline.end > self.timeline.last_flush_end();
@@ -234,9 +237,10 @@ impl State {
         manifest.erasures.add(Erasure {
             session,
             below,
-            flushes: manifest.flushes() + u64::from(has_unflushed),
+            flushes: manifest.flushes() + u64::from(has_unflushed || mail_before > WallTime(0)),
             at: self.time,
             asked,
+            mail_before,
         });
     }
 

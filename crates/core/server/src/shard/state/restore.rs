@@ -27,6 +27,20 @@ use super::{
 };
 use crate::Flush;
 
+/// The furthest that any of some erasures goes in each session's reports, and in its mail.
+pub(crate) struct Erased(BTreeMap<SessionId, (u64, WallTime)>);
+
+impl FromIterator<(SessionId, u64, WallTime)> for Erased {
+    fn from_iter<I: IntoIterator<Item = (SessionId, u64, WallTime)>>(erasures: I) -> Self {
+        let mut all = BTreeMap::<_, (u64, WallTime)>::new();
+        for (session, below, mail_before) in erasures {
+            let known = all.entry(session).or_default();
+            *known = (below.max(known.0), mail_before.max(known.1));
+        }
+        Self(all)
+    }
+}
+
 /// A shard that is being restored.
 pub(crate) struct Restored {
     state: State,
@@ -120,15 +134,22 @@ impl Restored {
     }
 
     /// Takes on those of `erased` that are of its sessions, and has any that were new to it purged at once.
-    pub fn erase(&mut self, erased: &BTreeMap<SessionId, u64>) {
+    pub fn erase(&mut self, erased: &Erased) {
         let known = self.state.manifest.erasures.count();
         self.state.change_mail(Change::HoldAll);
         for (session, position) in super::positions_at(&self.checkpoint) {
-            if let Some(below) = erased.get(&session).map(|it| position.next.min(*it))
-                && below > self.state.manifest.erasures.below(session)
-            {
-                self.state.erase(session, below, Default::default());
+            let Some(&(below, mail_before)) = erased.0.get(&session) else {
+                continue;
+            };
+            let below = position.next.min(below);
+            // The new group's logs and backups never have this mail, so it needs no purge.
+            if below > self.state.manifest.erasures.below(session) {
+                self.state
+                    .erase(session, below, Default::default(), WallTime(0));
                 self.state.change_mail(Change::Erase(session));
+            }
+            for change in self.state.mail.erasure_of(session, mail_before) {
+                self.state.change_mail(change);
             }
         }
         if self.state.manifest.erasures.count() > known {
@@ -152,7 +173,11 @@ impl Restored {
     /// revoked, and those whose key only it has replaced, since ours may be a thief's.
     pub fn take_endings_of(&mut self, other: &State, sessions: &Checkpoint) -> Vec<SessionId> {
         let erasures = other.manifest.erasures.all().iter();
-        self.erase(&erasures.map(|it| (it.session, it.below)).collect());
+        self.erase(
+            &erasures
+                .map(|it| (it.session, it.below, it.mail_before))
+                .collect(),
+        );
         for record in other.ledger.workshops.all() {
             Arc::make_mut(&mut self.state.ledger.workshops).record(record);
         }
@@ -170,7 +195,7 @@ impl Restored {
 
     /// Likewise for those of a log's `entries`, with their indexes, that are later than all of ours.
     pub fn take_endings_in(&mut self, entries: &[(u64, Bytes)]) -> Vec<SessionId> {
-        let (mut ended, mut erased) = (Vec::new(), BTreeMap::new());
+        let (mut ended, mut erased) = (Vec::new(), Vec::new());
         let ours = (self.state.time, self.last.index);
         let later = entries
             .iter()
@@ -180,15 +205,17 @@ impl Restored {
                 Record::Revoke { session } | Record::ReplaceKey { session, .. } => {
                     ended.push(session)
                 }
-                Record::Command(super::Command::Erase { session, below, .. }) => {
-                    let known = erased.entry(session).or_default();
-                    *known = below.max(*known);
-                }
+                Record::Command(super::Command::Erase {
+                    session,
+                    below,
+                    mail_before,
+                    ..
+                }) => erased.push((session, below, mail_before)),
                 _ => {}
             }
         }
         if !erased.is_empty() {
-            self.erase(&erased);
+            self.erase(&erased.into_iter().collect());
         }
         ended
     }

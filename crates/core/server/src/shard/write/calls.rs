@@ -4,6 +4,7 @@
 use std::mem;
 
 use directory::{Asked, Erasure, ErasureScope, GroupVersion};
+use keys::WallTime;
 use types::{ShardAnswer, ShardRequest};
 use wire::{Fingerprint, Prefix, SessionId};
 
@@ -61,19 +62,25 @@ impl Leader {
             }
             Call::Mail(ref request) => return self.serve_mail(request, view, cx),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
+            Call::Erase { mail_before, .. }
+                if mail_before > WallTime(0) && self.ledger.version < GroupVersion::V3 =>
+            {
+                return None;
+            }
             Call::Erase {
                 session,
                 below,
                 scope,
+                mail_before,
             } if self.stage.has_had(session) => {
-                return self.erase(session, below, scope, view, cx);
+                return self.erase(session, (below, mail_before), scope, view, cx);
             }
             // The caller has found that we look after the folders of that site, which a restore has lost. If the site is
             // added again, its new log learns of the erasure only at a sweep. So it is done only once the bytes have gone.
             Call::Erase { session, scope, .. }
                 if !cx.directory().keepers_of(session.prefix()).is_empty() =>
             {
-                let is_known = self.draft_erasure(session, 0, scope, view, cx);
+                let is_known = self.draft_erasure(session, (0, WallTime(0)), scope, view, cx);
                 let erasures = &view.state.manifest.erasures;
                 let count = erasures.count_through(session);
                 if erasures.due() < count {
@@ -183,13 +190,15 @@ impl Leader {
     fn erase(
         &mut self,
         session: SessionId,
-        below: u64,
+        bounds: (u64, WallTime),
         scope: ErasureScope,
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> Option<Reply> {
-        self.draft_erasure(session, below, scope, view, cx);
-        (view.now >= self.since + 2 * LEASE).then(|| match self.stage.children() {
+        self.draft_erasure(session, bounds, scope, view, cx);
+        let is_done =
+            view.now >= self.since + 2 * LEASE && !self.keeps_mail_for_a_child(session, cx);
+        is_done.then(|| match self.stage.children() {
             Some(children) => Reply::Closed { children },
             None => Reply::Done,
         })
@@ -199,12 +208,11 @@ impl Leader {
     fn draft_erasure(
         &mut self,
         session: SessionId,
-        below: u64,
+        (below, mail_before): (u64, WallTime),
         scope: ErasureScope,
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> bool {
-        self.erase_mail(session, view);
         let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
         let saved = self.session(session, view).position.next;
         let asked = match scope {
@@ -219,12 +227,31 @@ impl Leader {
             },
         };
         let below = below.min(saved);
-        if view.state.manifest.would_erase(session, below, &asked) {
+        let is_new = view.state.manifest.would_erase(session, below, &asked);
+        // Without a date of its own, a call goes by that of its first arrival, so a repeat spares later mail.
+        let before = match mail_before {
+            WallTime(0) if is_new => WallTime(view.date.0 + 1),
+            given => given.max(view.state.manifest.erasures.mail_before(session)),
+        };
+        let is_dated = self.ledger.version >= GroupVersion::V3;
+        let has_erased_any = self.erase_mail(
+            session,
+            if is_dated { before } else { Self::ALL_MAIL },
+            view,
+            cx,
+        );
+        // An ancestor that never knew the vehicle need not write its history again.
+        let mail_before = match has_erased_any || self.session(session, view).is_a_vehicles() {
+            true => self.mail_to_purge(session, before, has_erased_any, view),
+            false => WallTime(0),
+        };
+        if is_new || mail_before > WallTime(0) {
             self.command(
                 Command::Erase {
                     session,
                     below,
                     asked,
+                    mail_before,
                 },
                 view,
             );
@@ -235,22 +262,21 @@ impl Leader {
     }
 
     /// The lost entries may have said that the bytes were gone, so it is purged at once.
-    pub fn repeat_erasure(&mut self, erasure: &Erasure, view: &LeaderView<'_>) {
-        let (session, asked) = (erasure.session, erasure.asked);
-        if view
-            .state
-            .manifest
-            .would_erase(session, erasure.below, &asked)
-        {
-            self.erase_mail(session, view);
-        }
+    pub fn repeat_erasure(&mut self, erasure: &Erasure, view: &LeaderView<'_>, cx: &Context) {
+        let (session, asked, manifest) = (erasure.session, erasure.asked, &view.state.manifest);
+        // All the mail of a log that lacks it came before it, whatever dates the recovery has given that.
+        let is_lacking = manifest.would_erase(session, erasure.below, &asked)
+            || erasure.mail_before > manifest.erasures.mail_before(session);
+        let has_erased_any = is_lacking && self.erase_mail(session, Self::ALL_MAIL, view, cx);
+        let mail_before = self.mail_to_purge(session, erasure.mail_before, has_erased_any, view);
         let below = erasure.below.min(self.session(session, view).position.next);
-        if view.state.manifest.would_erase(session, below, &asked) {
+        if manifest.would_erase(session, below, &asked) || mail_before > WallTime(0) {
             self.command(
                 Command::Erase {
                     session,
                     below,
                     asked,
+                    mail_before,
                 },
                 view,
             );

@@ -5,6 +5,7 @@
 
 mod calls;
 mod delivery;
+mod erasure;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -132,19 +133,6 @@ impl Leader {
     pub(super) fn hold_mail(&mut self, session: SessionId, view: &LeaderView<'_>) {
         if (self.mail.boxes.letters(session)).any(|(it, _)| it.is_pending()) {
             self.change_mail(Change::Hold(session), view);
-        }
-    }
-
-    pub(super) fn erase_mail(&mut self, session: SessionId, view: &LeaderView<'_>) {
-        let is_erased = |it: &types::mail::Progress| it.result.is_some() || it.state == State::Held;
-        let is_closed = self.stage.children().is_some();
-        // A closed shard's letters are stale copies, which would otherwise keep their payloads until they expired.
-        if is_closed {
-            self.hold_mail(session, view);
-        }
-        if (self.mail.boxes.letters(session)).any(|(it, _)| is_erased(&it.progress)) {
-            self.change_mail(Change::Erase(session), view);
-            self.back_up_for(session);
         }
     }
 
