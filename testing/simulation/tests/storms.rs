@@ -52,7 +52,6 @@ fn storms_that_once_found_bugs_in_purges_pass() {
 }
 
 #[test]
-#[should_panic(expected = ".parity.partial")]
-fn known_issue_792_a_purge_waits_for_the_repair_of_a_piece_that_it_replaced() {
+fn the_storm_in_which_a_repair_once_outlasted_a_purge() {
     storm(602440, Trace::default());
 }

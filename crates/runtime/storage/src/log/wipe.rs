@@ -27,6 +27,13 @@ impl Log {
         first.is_some_and(|first| first <= index)
     }
 
+    pub fn has_files_set_aside(&self) -> Result<bool, Failure> {
+        let is_set_aside = |path: &PathBuf| path.extension().is_some_and(|it| it == "damaged");
+        Ok(list(Path::new(self.engine.path()))?
+            .iter()
+            .any(is_set_aside))
+    }
+
     /// Copies the live entries to new files, and deletes all the others. Returns whether it could.
     pub fn wipe(&self, shared: &Shared) -> Result<bool, Failure> {
         let file_bytes = shared.data_dir.tuning().log_file_bytes;
@@ -34,12 +41,7 @@ impl Log {
             return Ok(false);
         }
         // What was set aside may be the last copy of entries, until the replicas here have had them back.
-        let is_set_aside = |path: &PathBuf| path.extension().is_some_and(|it| it == "damaged");
-        if !shared.is_every_replica_intact()
-            && list(Path::new(self.engine.path()))?
-                .iter()
-                .any(is_set_aside)
-        {
+        if !shared.is_every_replica_intact() && self.has_files_set_aside()? {
             return Ok(false);
         }
         let _reclaiming = lock(&self.reclaiming);
