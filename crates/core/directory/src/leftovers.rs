@@ -30,7 +30,7 @@ impl fmt::Display for Leftover {
 /// What [`Directory::leftovers`] cannot tell from the rest of the directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeftoverRecord {
-    left_stores: BTreeSet<String>,
+    pub left_stores: BTreeSet<String>,
     wiped_servers: BTreeSet<ServerId>,
     are_earlier_stores_wiped: bool,
 }

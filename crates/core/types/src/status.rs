@@ -287,6 +287,9 @@ pub struct HistoryStatus {
     pub lost: Vec<Gap>,
     /// The erased reports whose bytes may still be somewhere.
     pub erasures: ErasureStatus,
+    /// How many others have left the holders and the present store.
+    #[serde(default, with = "directory::since_v3::hint")]
+    pub erasures_finished: u32,
 }
 
 /// What a shard has yet to do about its erasures. Only its leader knows of `servers` and `archive`.

@@ -190,9 +190,14 @@ impl Reach {
     }
 
     fn about(&self, leftover: &Leftover) -> String {
+        // A group that is founded by a restore numbers its servers after the former group's.
+        let or_former = match self.directory.layout.members.contains_key(&ServerId(1)) {
+            true => "",
+            false => ", and the folder of any group that this one was restored from",
+        };
         let delete = format!(
             "If it is the present store, even by another URL, delete nothing. Otherwise delete group-{:016x}/shard-*/ \
-             there, with any earlier versions",
+             there, and the backups/ beside them{or_former}, with any earlier versions",
             self.directory.group
         );
         let (step, which) = match leftover {

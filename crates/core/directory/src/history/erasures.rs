@@ -256,6 +256,13 @@ impl Manifest {
         self.note_purged();
     }
 
+    /// Call before the shard moves to `store`. It may have been there before, and left objects that have missed a purge.
+    pub fn purge_again_in(&mut self, store: u64) {
+        if self.archive_epoch > 0 && self.store != Some(store) {
+            self.erasures.reopen();
+        }
+    }
+
     /// The segments that may hold reports of the erasures that are due.
     pub fn unpurged(&self) -> impl Iterator<Item = &Segment> {
         let Erasures { due, rewritten, .. } = self.erasures;

@@ -3,7 +3,7 @@
 //! The archive's objects are only reports. This says which of them count, and what the shard knows of each session.
 //! With it, a process that has nothing but the store can keep a table of the archive, or found a group again.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use directory::{
     Archive, Autosplit, Directory, FormatNumbers, GroupVersion, Layout, LogPosition, Manifest,
@@ -62,6 +62,9 @@ pub struct GroupRecord {
     pub redundancy: RedundancySetting,
     pub archive: Option<Archive>,
     pub blocked_names: directory::BlockedNames,
+    /// The URLs of the stores that are [leftovers](directory::Leftover).
+    #[serde(with = "directory::since_v3")]
+    pub left_stores: BTreeSet<String>,
 }
 
 impl Backup {
@@ -145,6 +148,10 @@ impl GroupRecord {
             redundancy: directory.redundancy,
             archive: directory.archive.clone(),
             blocked_names: directory.blocked_names.clone(),
+            left_stores: match directory.group_version() >= GroupVersion::V3 {
+                true => directory.leftover_record.left_stores.clone(),
+                false => BTreeSet::new(),
+            },
         }
     }
 }

@@ -54,6 +54,30 @@ pub fn note(
     store.put(&format!("{}/{to:016x}-{erasures}", notes(from, shard)), &[])
 }
 
+/// Likewise, in a store that `from` has never used. It has no folder there, so the other copies' own notes must tell.
+pub fn note_in_a_new_store(
+    store: &Store,
+    (from, to): (u64, u64),
+    shard: ShardId,
+    manifest: &Manifest,
+) -> Result<(), Error> {
+    let (ours, erasures) = (notes(to, shard), manifest.erasures.count());
+    store.put(&format!("{ours}/{from:016x}-{erasures}{ORIGINAL}"), &[])?;
+    for other in crate::backups::groups(store)?
+        .into_iter()
+        .filter(|it| *it != to)
+    {
+        let noted = store.list(&notes(other, shard))?;
+        let mut noted = noted.iter().filter_map(|it| parse(&it.name));
+        if let Some((_, shared, _)) = noted.find(|(original, ..)| *original == from) {
+            let shared = shared.min(erasures);
+            store.put(&format!("{ours}/{other:016x}-{shared}"), &[])?;
+            store.put(&format!("{}/{to:016x}-{shared}", notes(other, shard)), &[])?;
+        }
+    }
+    Ok(())
+}
+
 /// Whether any of the shard's objects may have been copied to the group `to`.
 pub fn have_begun(store: &Store, to: u64, shard: ShardId) -> Result<bool, Error> {
     let noted = store.list(&notes(to, shard))?;

@@ -131,6 +131,12 @@ pub fn check_is_whole(store: &Store, to: u64, salvage: &Salvage) -> Result<(), E
     }
 }
 
+/// Takes the place of [`salvage`] in a store that has nothing of the old group's, so that purges still find every copy.
+pub fn note_copy(store: &Store, backup: &Backup, to: u64) -> Result<(), Error> {
+    let manifest = backup.manifest().expect("it was read");
+    copies::note_in_a_new_store(store, (backup.group.id, to), backup.shard, &manifest)
+}
+
 /// Copies the objects that `backup` names to the group `to`, unless they are there, and reads every copy back.
 ///
 /// The old group may still be running. It deletes an object only after a later backup has let it go, so if one is

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use api::ErasureStatus;
-use directory::Erasures;
+use api::{Client, ErasureStatus, GroupStatus};
+use directory::{Erasures, Leftover};
 
 use super::{Log, Overview};
-use crate::text;
+use crate::{group::Group, text};
 
 /// `status --json` has every shard's.
 const MAX_SHARDS_SHOWN: usize = 8;
@@ -24,8 +24,27 @@ impl Overview {
             let shards = text::count(more.len(), "more shard");
             format!("Erasures are outstanding in {shards}. `wrenfield status --json` lists them.")
         });
-        shards.into_iter().map(about).chain(more).collect()
+        let elsewhere = (!self.unpurged.is_empty()).then(|| {
+            format!(
+                "Erased reports may remain where no purge reaches: {}. Wipe each, and run `wrenfield declare-wiped`.",
+                text::list(&self.unpurged)
+            )
+        });
+        shards
+            .into_iter()
+            .map(about)
+            .chain(more)
+            .chain(elsewhere)
+            .collect()
     }
+}
+
+/// The leftovers, if anything has been purged. The rest of the status is worth giving even if they cannot be had.
+pub(super) fn unpurged(group: &mut Group, status: &GroupStatus) -> Vec<Leftover> {
+    let mut logs = status.logs.iter().flat_map(|(_, seen)| seen);
+    let has_purged = logs.any(|it| it.history.erasures_finished > 0);
+    let directory = has_purged.then(|| group.ask(Client::directory).ok());
+    (directory.flatten()).map_or_else(Vec::new, |it| Vec::from_iter(it.leftovers))
 }
 
 fn age_of(erasures: &ErasureStatus) -> Duration {

@@ -64,6 +64,9 @@ pub struct Overview {
     /// Those with too few running servers for repair.
     #[serde(skip)]
     cramped_regions: Vec<directory::Region>,
+    /// The places that finished purges could not reach.
+    #[serde(skip)]
+    unpurged: Vec<directory::Leftover>,
     #[serde(skip)]
     signs_of_life: absence::SignsOfLife,
     router: Option<Router>,
@@ -265,6 +268,7 @@ impl Overview {
                 .map(|(until, now)| until.since(now).as_secs()),
             date_skew_ms,
             cramped_regions: cramped_regions(&status),
+            unpurged: erasures::unpurged(group, &status),
             archive: archive::Archive::new(&status, &servers),
             doubt_about_missing_objects: crate::archiving::doubt_about_missing_objects(
                 group, &status,

@@ -47,6 +47,7 @@ impl History {
                 .chain(of_sessions)
                 .collect(),
             erasures: super::purge::status(leader, view),
+            erasures_finished: view.manifest().erasures.finished(),
         }
     }
 

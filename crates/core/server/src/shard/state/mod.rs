@@ -197,6 +197,11 @@ impl State {
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.backups += 1,
                 Command::Manifest(change) => {
+                    if let ManifestChange::Store(Some(store)) = change
+                        && self.ledger.version >= directory::GroupVersion::V3
+                    {
+                        Arc::make_mut(&mut self.manifest).purge_again_in(store);
+                    }
                     Arc::make_mut(&mut self.manifest).apply(change);
                     effects.manifest_changes.push(change);
                 }

@@ -43,6 +43,8 @@ pub(super) fn gather(
                 to,
                 progress,
             )?);
+        } else if let Some(to) = to {
+            storage::restore::note_copy(stores.own, &base.backup, to)?;
         }
         let mut salvage = foresee(base);
         stores.assess(&mut salvage, progress)?;
