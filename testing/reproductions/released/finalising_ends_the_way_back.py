@@ -78,7 +78,8 @@ for _ in range(2):
     assert "nothing is left to do" in group.must("upgrade", "--finalise")
 assert not any("upgrade" in line for line in group.status()["advice"])
 report()
-read = sp.run([OLD, "query", "van", "--credentials", partner], capture_output=True, text=True, timeout=120)
+query = [OLD, "query", "van", "--credentials", partner, "--api", f"{group.net}.2:27102"]
+read = sp.run(query, capture_output=True, text=True, timeout=120)
 assert read.returncode == 0 and all(it in read.stdout for it in sent), read
 group.kill(1)
 old_binary_is_refused("is in format 4", "server", "--config", group.config(1))

@@ -19,6 +19,8 @@ print(refused.stdout, refused.stderr)
 assert refused.returncode and "would make the directory invalid" in refused.stderr
 assert group.report("van", ["still"], patience=60)
 
+shards = [it["id"]["shard"] for it in group.status()["shards"]]
+wait_for("each shard's first backup", lambda: all(map(group.backups().get, shards)))
 group.take_cold_copy()
 group.return_to_cold_copy()
 group.install(group.restorer)
