@@ -402,25 +402,34 @@ fn disks_that_five_copies_have_filled_go_back_to_coded() {
 
 #[test]
 fn a_full_disk_that_has_missed_more_than_fits_stops_no_shard_after_a_blackout() {
-    for seed in 1..=3 {
-        let (mut world, full) = (flushing_at(1 << 20, seed, 5, []), ServerId(5));
-        make_full(&mut world, full);
-        let used = world.used_bytes(ServerId(1));
-        run_until(&mut world, |world| {
-            (world.used_bytes(ServerId(1)) < used + 8 * RESERVE_BYTES)
-                .then_some("it has missed little")
-        });
+    (1..=3).for_each(|seed| black_out_beside_full_disks(seed, &[ServerId(5)]));
+}
 
-        for id in world.servers() {
-            world.inflict(Fault::CutPower(id));
-            world.inflict_after(seconds(1), Fault::Restart(id, OnDisk::Kept));
-        }
-        world.run_for(seconds(10));
-        world.run_until_acked(seconds(20));
+/// Only one voter can be marked away.
+#[test]
+#[should_panic(expected = "after 20s")]
+fn known_issue_806_two_full_disks_stop_shards_after_a_blackout() {
+    black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)]);
+}
 
-        world.inflict(Fault::ResizeDisk(full, None));
-        finish(world);
+fn black_out_beside_full_disks(seed: u64, full: &[ServerId]) {
+    let mut world = flushing_at(1 << 20, seed, 5, []);
+    full.iter().for_each(|&id| make_full(&mut world, id));
+    let used = world.used_bytes(ServerId(1));
+    run_until(&mut world, |world| {
+        (world.used_bytes(ServerId(1)) < used + 8 * RESERVE_BYTES).then_some("it has missed little")
+    });
+
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+        world.inflict_after(seconds(1), Fault::Restart(id, OnDisk::Kept));
     }
+    world.run_for(seconds(10));
+    world.run_until_acked(seconds(20));
+
+    full.iter()
+        .for_each(|&id| world.inflict(Fault::ResizeDisk(id, None)));
+    finish(world);
 }
 
 #[test]
