@@ -151,7 +151,7 @@ impl State {
         let lost = self.positions_before_recoveries().find(|it| {
             it.start < self.reports_end() && it.start.max(from) < it.end.min(positions.end)
         })?;
-        let dates = self.span_of_dates(lost).overrun;
+        let dates = self.calendar.dates_of(lost);
         Some(Gap {
             first_session: session,
             last_session: session,
@@ -161,7 +161,10 @@ impl State {
     }
 
     fn spans_before_recoveries(&self) -> impl Iterator<Item = Unknown> {
-        (self.positions_before_recoveries()).map(|it| self.span_of_dates(it))
+        self.positions_before_recoveries().map(|it| Unknown {
+            positions: it.end..it.end,
+            overrun: self.calendar.dates_of(it),
+        })
     }
 
     /// From the last report that each unsafe recovery kept, or from the log's first entry if that is later.
