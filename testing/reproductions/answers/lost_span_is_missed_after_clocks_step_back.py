@@ -5,6 +5,7 @@ import time
 
 from erasure_rig import abandon, until
 from group import is_refused, need, verdict
+from readers_rig import get
 from restore_rig import Fleet
 from sources_rig import CONTROL, say
 
@@ -16,7 +17,7 @@ g.must("compact")
 g.await_health()
 voters, fast = g.status()["shards"][0]["voters"], 0 if CONTROL else 600
 g.dial("clock", fast, *range(1, 9))
-until(lambda: g.status()["date"] > (time.time() + fast - 1) * 1000, 120, "the step")
+until(lambda: get(g, "status")[1]["date"] > (time.time() + fast - 1) * 1000, 120, "the step")
 g.kill(*voters[3:])
 time.sleep(2)
 since = int((time.time() + fast - 1) * 1000)

@@ -90,6 +90,15 @@ impl State {
         flagged.if_any()
     }
 
+    /// The [`Raised::heard_by`] for a new alarm. That of an earlier one stays, so that the gap covers both losses. But not if
+    /// a declared loss lies between them, which would then seem to explain the new one too.
+    pub fn start_of_an_alarm(&self, session: SessionId, heard_by: GroupTime) -> GroupTime {
+        let declared = self.last_declared_loss();
+        let earlier = self.alarms.listed.get(&session).map(|it| it.heard_by);
+        let alike = earlier.filter(|it| (*it < declared) == (heard_by < declared));
+        alike.map_or(heard_by, |it| it.min(heard_by))
+    }
+
     /// For each alarm, from the last report that the shard still had until the vehicle said so. If a restore lost them, the
     /// clocks that dated the alarm may be slow.
     pub(super) fn alarmed_gaps(&self, shard: ShardId) -> impl Iterator<Item = Gap> {

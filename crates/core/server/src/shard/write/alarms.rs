@@ -21,13 +21,14 @@ impl Leader {
         acknowledged: Position,
         view: &LeaderView<'_>,
     ) {
-        let (position, heard_by) = (session.position, session.heard_by());
+        let position = session.position;
         if position.lacks_some_of(acknowledged) && self.ledger.version >= GroupVersion::V2 {
             let alarm = Alarm {
                 found: position.next,
                 acknowledged: acknowledged.next,
                 raised: view.date,
             };
+            let heard_by = view.state.start_of_an_alarm(id, session.heard_by());
             self.command(Command::RaiseAlarm(id, Raised { alarm, heard_by }), view);
             // The table learns of it from the backup.
             self.back_up_soon();
