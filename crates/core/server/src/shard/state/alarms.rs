@@ -206,4 +206,16 @@ mod tests {
         Arc::make_mut(&mut state.alarms).clear(None);
         assert!(!state.is_perhaps_incomplete(last));
     }
+
+    #[test]
+    #[should_panic = "the first alarm has left the gap"]
+    fn known_issue_925_a_gap_covers_alarms_on_both_sides_of_a_restore() {
+        let mut state = State::new(ShardId(0));
+        raise(&mut state, 1, 1, 2);
+        state.unknown = vec![super::super::Unknown::exactly(
+            GroupTime(5_000)..GroupTime(6_000),
+        )];
+        let start = state.start_of_an_alarm(SessionId(1), GroupTime(9_000));
+        assert_eq!(start, GroupTime(999), "the first alarm has left the gap");
+    }
 }
