@@ -8,4 +8,4 @@ A server set several damaged files of its log aside. A vehicle was then erased a
 
 **Fix.** A server that starts with files set aside treats that as a move. They go ten minutes later, once all its replicas are intact.
 
-**Test.** `a_server_that_has_forgotten_a_shard_with_its_damaged_log_keeps_none_of_it`.
+**Test.** `what_was_set_aside_is_wiped_though_no_shard_has_left`.

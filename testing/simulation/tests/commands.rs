@@ -417,18 +417,31 @@ fn an_erasure_during_a_split_cancels_no_queued_command() {
     // Each page of the split then has one session.
     let shape = Shape {
         flush_bytes: 8 << 10,
-        ..Shape::calm(3, 2, 120)
+        ..Shape::calm(3, 2, 2400)
     };
-    let mut world = running(32, shape);
+    let mut world = World::new(32, shape);
+    world.take_commands();
+    world.run_until_whole(TIMEOUT);
     let parent = world.shard_of(0);
-    let vehicles = Vec::from_iter((0..120).filter(|it| world.shard_of(*it) == parent));
+    let vehicles = Vec::from_iter((0..2400).filter(|it| world.shard_of(*it) == parent));
+    report(&mut world, vehicles.clone());
     vehicles
         .iter()
         .for_each(|it| _ = send(&mut world, *it, "", b"unlock"));
     world.split(parent);
     assert!(world.run_until_step(parent, SplitStep::Closed, TIMEOUT));
 
-    vehicles.iter().for_each(|it| world.erase(*it));
+    let leader = world.leader_of(LogId::Shard(parent)).unwrap();
+    for &vehicle in &vehicles {
+        let erase = Request::Erase {
+            session: world.session_of(vehicle),
+            below: 0,
+            scope: directory::ErasureScope::All,
+            mail_before: keys::WallTime(1),
+        };
+        world.command_once_at(leader, erase);
+    }
+    world.run_for(5 * SECOND);
     finish_operations(&mut world);
 
     for vehicle in vehicles {
