@@ -69,8 +69,7 @@ fn a_shard_that_regains_its_quorum_goes_on_while_the_store_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "world.acked(it) == 1")]
-fn known_issue_1128_a_region_with_no_store_stops_with_the_rest_of_its_group() {
+fn a_region_with_no_store_stops_with_the_rest_of_its_group() {
     let shape = Shape {
         servers_in_sites: [2, 2, 1, 1, 2, 2].into(),
         regions: &["eu", "eu", "eu", "us", "us", "us"],

@@ -4,6 +4,7 @@ mod disk_levels;
 mod gossip;
 pub(crate) mod patches;
 mod redirects;
+mod restore_notice;
 mod scrubbed;
 
 use std::{sync::Arc, time::Duration};
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     woke_at: Option<Duration>,
     pub clock: Clock,
     pub gossip: Gossip,
+    pub restore_notice: restore_notice::RestoreNotice,
     pub redirects: Redirects,
     pub disk_levels: DiskLevels,
     pub disk: DiskState,
@@ -88,6 +90,7 @@ impl Context {
             woke_at: None,
             clock: Clock::new(run),
             gossip,
+            restore_notice: Default::default(),
             redirects: Redirects::default(),
             disk_levels: DiskLevels::default(),
             disk: DiskState::default(),

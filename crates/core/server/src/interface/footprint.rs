@@ -34,6 +34,8 @@ pub struct Traces {
     pub footprints: Vec<Footprint>,
     /// Those of backups, and those left in pauses, while leaders may have run without leaving footprints.
     pub ranks: Vec<Rank>,
+    /// A restored group has taken this one's place.
+    pub is_restored: bool,
 }
 
 /// How a [`Job::LeaveFootprint`](crate::Job::LeaveFootprint) ended, if the store did all that it was asked.

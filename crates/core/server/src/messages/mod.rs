@@ -109,6 +109,8 @@ pub(crate) enum Message {
     Burst(#[serde(serialize_with = "since_v2::variant")] u32),
     /// It follows a latency probe, and stands until the next.
     Strain(#[serde(serialize_with = "since_v2::variant")] Strain),
+    /// To servers that have no store: the sender's says that the group with this id has been restored elsewhere.
+    WasRestored(#[serde(serialize_with = "directory::since_v3::variant")] u64),
 }
 
 /// A directory, as its difference from an earlier one.

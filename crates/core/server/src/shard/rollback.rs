@@ -105,9 +105,14 @@ impl Shard {
 
     pub(super) fn is_behind(&self, replica: &Replica, cx: &Context) -> bool {
         match &self.rollback.found {
-            Some(Traces { footprints, ranks }) if self.is_in_doubt(replica, cx) => {
+            Some(Traces {
+                footprints,
+                ranks,
+                is_restored,
+            }) if self.is_in_doubt(replica, cx) => {
                 let (end, calendar) = (self.footprint(cx), &self.state.calendar);
-                footprints.iter().any(|it| !it.leads_to(&end, calendar))
+                *is_restored
+                    || footprints.iter().any(|it| !it.leads_to(&end, calendar))
                     || ranks.iter().any(|it| self.is_before(it, replica, cx))
             }
             _ => {
@@ -122,6 +127,16 @@ impl Shard {
     #[inline]
     fn was_restored(&self, replica: &Replica, cx: &Context) -> bool {
         self.footprints.show_a_restore() && self.answers_to_a_store(replica, cx)
+            || cx.restore_notice.stands(cx.now)
+    }
+
+    pub fn has_read_of_a_restore(&self) -> bool {
+        self.footprints.show_a_restore()
+            || self
+                .rollback
+                .found
+                .as_ref()
+                .is_some_and(|it| it.is_restored)
     }
 
     /// Terms and indexes rise with each election, but the time stands still while the leader is held up.

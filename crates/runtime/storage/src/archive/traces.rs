@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use archive::{Error, Store};
-use server::{Done, Footprint, LogOutline, Traces};
+use server::{Done, LogOutline, Traces};
 use wire::ShardId;
 
 use super::{PING_TIMEOUT, Work, connect, footprints::Folder, ranks, spawn};
@@ -37,12 +37,8 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
     let mut look = |store: &Store| {
         let folder = Folder::read(store, &directory, shard)?;
         traces.footprints = folder.lacking_from(log, &Owners::read(store, &directory)?);
-        if restore::note::is_there(store, &directory)? {
-            // The new group's log goes on from this one.
-            let index = u64::MAX;
-            traces.footprints.push(Footprint { index, ..log.end });
-        }
-        if !traces.footprints.is_empty() {
+        traces.is_restored = restore::note::is_there(store, &directory)?;
+        if traces.is_restored || !traces.footprints.is_empty() {
             return Ok(None);
         } else if ranks::are_in_use(&directory) || !folder.has_any_of(log.end.history) {
             traces.ranks.extend(ranks::read(store, &directory, shard)?);
