@@ -5,7 +5,7 @@ revoked and erased vehicles. The sink goes on from the offsets that it had commi
 import glob
 import os
 
-from fixture import Kafka, Unpacked, claim_the_network, feed, reports_of
+from fixture import COMMIT, Kafka, Unpacked, claim_the_network, feed, reports_of
 
 from group import verdict
 from rig import Rig
@@ -36,7 +36,8 @@ if not os.path.exists(os.environ["WRENFIELD_KAFKA"]):
 else:
     assert Kafka(expected["kafka"]).sink(group, len(expected["after_cursors"])) == expected["after_cursors"]
 
-assert "the root allows history to go to" in group.must("upgrade", "--finalise")
+had_no_mandate = COMMIT == "470dfff1"
+assert ("the root allows history to go to" in group.must("upgrade", "--finalise")) == had_no_mandate
 os.rename("group/authority", "vault")
 assert "needs the root key" in group.run("retain", "1s", "--yes").stderr
 os.rename("vault", "group/authority")
