@@ -36,7 +36,7 @@ Each row below is one run, of a release build, on rented virtual machines. Each 
 
 The first run was judged by driver, so its figures are of the worst neighbourhood, and overstate the gain. Three of its slices failed their audit, since a leader that was rebuilding its disk did not answer and the client did not ask again.
 Three were told that a range of nonces had been granted twice. The judge says that of any long gap in a server's counts, and a slice has such gaps whenever its vehicles visit a server twice. No nonce repeated in any slice.
-We could not confirm that reading, since the records were gone before we had a way to judge across slices.
+We could not confirm that reading, since the records were gone before we had a way to judge across slices. [A later trial](nonces-in-one-slice.md) bore it out.
 
 ## What the first run showed
 
