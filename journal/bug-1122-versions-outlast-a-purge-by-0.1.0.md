@@ -6,3 +6,5 @@ Status: open. Found by a tester of upgrades.
 
 By reading, 0.1.0 marks the purge done without looking at versions, and both `storage/src/archive/earlier_versions.rs` and `cli/src/purging.rs` see to them only while a purge is under way.
 `erase --now` could list them even if the purge is done. No fix has been tried.
+
+The open case is `testing/reproductions/released/versions_outlast_an_old_purge.py`.
