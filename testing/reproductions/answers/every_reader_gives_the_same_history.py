@@ -5,7 +5,11 @@ import base64
 import glob
 import json
 import socket
+import sys
 import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[3] / "examples/python"))
 
 import pyarrow.parquet
 from handshake import Credentials

@@ -9,6 +9,9 @@ import os
 import socket
 import sys
 import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[3] / "examples/python"))
 
 from handshake import Credentials
 from vehicle import Vehicle
