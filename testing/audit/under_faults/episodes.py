@@ -12,6 +12,7 @@ import time
 from functools import partial
 from time import time as now
 
+from group import copy_live_store
 from readers import Refused
 from world import spawn
 
@@ -25,7 +26,7 @@ def move_the_store(stage):
             with stage.lock:  # No fault begins, and no follower starts, while the store is copied.
                 if not stage.unmounted:
                     stage.stop_followers()
-                    sp.run(["cp", "-a", stage.store, store], check=True)
+                    copy_live_store(stage.store, store)
                     os.mkdir(lake)
                     sp.run(["mount", "--bind", store, lake], check=True)
                     stage.world.set(store=stage.world.value["store"].replace(stage.store, store))

@@ -6,10 +6,9 @@ same: the copy is put in the first store's place, so the URL stays."""
 import glob
 import os
 import shutil
-import subprocess as sp
 import sys
 
-from group import verdict
+from group import copy_live_store, verdict
 from restore_rig import Fleet, wait_for
 
 group = Fleet([1] * 5).found().with_archive()
@@ -18,7 +17,7 @@ assert group.report("van", ["a", "b"])
 group.await_archived()
 group.must("archive", "pause")
 good, bad = group.lake, f"{group.root}/second"
-wait_for("a copy of the store", lambda: not sp.run(["cp", "-aT", good, bad]).returncode)
+copy_live_store(good, bad)
 if "same" in sys.argv:
     good, bad = bad, good
 objects = glob.glob(f"group-{group.id}/shard*/*.parquet", root_dir=bad)

@@ -7,7 +7,7 @@ import shutil
 import sys
 
 from erasure_rig import files_with, secrets, send
-from group import verdict
+from group import copy_live_store, verdict
 from sources_rig import CONTROL, Group, say
 
 group = Group([1] * 5).found().with_archive("1s")
@@ -17,7 +17,7 @@ group.await_archived()
 group.must("archive", "pause")
 old, group.lake = (
     group.lake,
-    shutil.copytree(group.lake, f"{group.root}/second", ignore=shutil.ignore_patterns("*#*")),
+    copy_live_store(group.lake, f"{group.root}/second"),
 )
 group.with_archive("1s")
 CONTROL and shutil.rmtree(old)

@@ -9,7 +9,7 @@ import shutil
 import sys
 
 from erasure_rig import files_with, secrets, send
-from group import verdict
+from group import copy_live_store, verdict
 from sources_rig import CONTROL, Group, say
 
 group = Group([1] * 5).found().with_archive("1s")
@@ -20,7 +20,7 @@ group.await_archived()
 
 def move_to(store):
     group.must("archive", "pause")
-    group.lake = shutil.copytree(group.lake, store, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*#*"))
+    group.lake = copy_live_store(group.lake, store)
     group.with_archive("1day")
 
 

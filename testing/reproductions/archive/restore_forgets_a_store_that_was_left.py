@@ -8,7 +8,7 @@ import shutil
 import sys
 
 from erasure_rig import files_with, secrets, send
-from group import verdict
+from group import copy_live_store, verdict
 from sources_rig import CONTROL, Group, say
 
 group = Group([1] * 5).found().with_archive("1s")
@@ -16,7 +16,7 @@ group.enroll("van")
 sent = send(group, "van", secrets(20))
 group.await_archived()
 group.must("archive", "pause")
-first, group.lake = group.lake, shutil.copytree(group.lake, f"{group.root}/second-lake")
+first, group.lake = group.lake, copy_live_store(group.lake, f"{group.root}/second-lake")
 group.with_archive("1s").await_backups()
 if not CONTROL:
     old = group.id

@@ -6,7 +6,7 @@ import shutil
 import subprocess as sp
 import sys
 
-from group import verdict
+from group import copy_live_store, verdict
 from restore_rig import Fleet, wait_for
 
 group = Fleet([1] * 5).found().with_archive(after="1day")
@@ -18,11 +18,7 @@ at_the_pause = group.backups()
 group.await_health = lambda: group.report("van", ["a2"], patience=60)
 group.take_cold_copy(snapshot=True)
 first = group.lake
-group.lake = shutil.copytree(
-    first,
-    f"{group.root}/" + ("archive" if "control" in sys.argv else "l'archive"),
-    ignore=shutil.ignore_patterns("*#*"),
-)
+group.lake = copy_live_store(first, f"{group.root}/" + ("archive" if "control" in sys.argv else "l'archive"))
 group.with_archive(after="1day")
 # The snapshots and the note are then all that a command which was killed before its change leaves.
 group.lose_every_disk()

@@ -12,7 +12,7 @@ import sys
 import time
 
 from erasure_rig import files_with, secrets, send, until
-from group import verdict
+from group import copy_live_store, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet
 
@@ -42,14 +42,6 @@ def erase():
     return group.run("erase", "van", "--yes", "--now", timeout=240)
 
 
-def copy_the_store():
-    """A backup may be replaced meanwhile."""
-    try:
-        return shutil.copytree(group.lake, second, dirs_exist_ok=True)
-    except shutil.Error:
-        return None
-
-
 def block_the_first_roots_backups(store):
     """Puts a file where they go. One may be on its way."""
     path = f"{store}/group-{group.id}/backups/0"
@@ -65,7 +57,7 @@ second = f"{group.root}/second"
 group.must("restore", "--in-place", "--yes", "--from", group.lake)
 group.await_health()
 if is_moved:
-    until(copy_the_store, 60, "a copy of the store")
+    copy_live_store(group.lake, second)
 done = erase()
 print("erase:", done.returncode, done.stdout, done.stderr)
 if is_late:
@@ -80,7 +72,7 @@ if is_moved:
     group.must("archive", "pause")
     if is_late:
         shutil.rmtree(f"{second}/group-{group.id}/backups/0")
-    until(copy_the_store, 60, "a copy of the store")
+    copy_live_store(group.lake, second)
     group.lake = second
 assert count(sent) == 10
 if is_late:

@@ -6,11 +6,10 @@ paused: the archive is paused first, so no backup has the raise."""
 
 import os
 import shutil
-import subprocess as sp
 import sys
 import time
 
-from group import cannot_tell, verdict
+from group import cannot_tell, copy_live_store, verdict
 from restore_rig import Fleet
 
 AGE_S = 60
@@ -29,8 +28,7 @@ if is_paused:
     group.must("archive", "pause")
     # A pause makes one last backup, which may be late enough to have the raise. So the store is put back as it is now.
     earlier = f"{group.lake}-earlier"
-    while sp.run(["cp", "-a", group.lake, earlier]).returncode:
-        shutil.rmtree(earlier)
+    copy_live_store(group.lake, earlier)
 group.must("retain", "30days")
 if time.monotonic() - began > AGE_S - 5 and group.query("van")[0] != ["a1", "a2"]:
     cannot_tell("this machine is so slow that the reports expired before the retention was raised")

@@ -7,7 +7,7 @@ import shutil
 import sys
 
 from erasure_rig import until
-from group import is_refused, verdict
+from group import copy_live_store, is_refused, verdict
 from restore_rig import Fleet
 
 group = Fleet([1] * 5).found().with_archive(after="1day")
@@ -17,7 +17,7 @@ until(lambda: sum(map(bool, group.backups().values())) == 5, 120, "the first bac
 group.take_cold_copy(snapshot=True)
 group.must("archive", "pause")
 first = group.lake
-second = shutil.copytree(first, f"{group.root}/second", ignore=shutil.ignore_patterns("*#*"))
+second = copy_live_store(first, f"{group.root}/second")
 backups = f"{second}/group-{group.id}/backups"
 copied = shutil.copytree(backups, f"{group.root}/as-copied")
 group.must("revoke", "stolen")

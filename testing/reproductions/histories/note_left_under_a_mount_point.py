@@ -2,16 +2,15 @@
 under the mount point, and the operator is not told."""
 
 import os
-import subprocess as sp
 
-from group import verdict
+from group import copy_live_store, verdict
 from restore_rig import Fleet
 
 group = Fleet([1] * 5).found().with_archive()
 group.await_backups()
 group.must("archive", "pause")
 other = f"{group.root}/other"
-sp.run(["cp", "-a", group.lake, other], check=True)
+copy_live_store(group.lake, other)
 os.rename(group.lake, f"{group.root}/unmounted")
 os.makedirs(group.lake, exist_ok=True)
 

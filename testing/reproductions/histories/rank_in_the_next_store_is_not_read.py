@@ -1,12 +1,11 @@
 """Snapshots are taken. The group is started, moved to another store and paused at once. control: pause 8 s after the move."""
 
 import glob
-import shutil
 import sys
 import time
 
 from erasure_rig import until
-from group import verdict
+from group import copy_live_store, verdict
 from restore_rig import Fleet
 
 g = Fleet([1] * 5).found().with_archive(after="1day")
@@ -16,7 +15,7 @@ for n in ("stolen", "van"):
 until(lambda: sum(map(bool, g.backups().values())) == 5, 120, "backups")
 g.must("archive", "pause")
 first = g.lake
-second = shutil.copytree(first, f"{g.root}/second")
+second = copy_live_store(first, f"{g.root}/second")
 g.await_health = lambda: time.sleep(0.3)
 g.take_cold_copy(snapshot=True)
 t = time.time()

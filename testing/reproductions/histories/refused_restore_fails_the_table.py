@@ -2,9 +2,8 @@
 group. It must still fail for a group that has lost its marker."""
 
 import os
-import shutil
 
-from group import verdict
+from group import copy_live_store, verdict
 from restore_rig import Fleet, Restored
 
 group = Fleet([1] * 5, shim=True).found().with_archive()
@@ -23,6 +22,6 @@ table = group.run("table", "--once", group.lake)
 if table.returncode:
     verdict(True, table.stderr)
 assert group.id in table.stdout
-shutil.copytree(f"{group.lake}/group-{group.id}/backups", f"{group.lake}/group-{1:016x}/backups")
+copy_live_store(f"{group.lake}/group-{group.id}/backups", f"{group.lake}/group-{1:016x}/backups")
 assert ".wrenfield-archive" in group.run("table", "--once", group.lake).stderr
 verdict(False, "only a group that was never founded is passed over")

@@ -7,11 +7,10 @@ moves to a store that still has the reports.
 added: the site is then added again.
 control: the van's home is an older site too."""
 
-import shutil
 import sys
 
 from erasure_rig import files_with, must_erase_now, secrets, send, until
-from group import verdict
+from group import copy_live_store, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet
 
@@ -33,14 +32,6 @@ def count(reports):
     return sum(bool(files_with([it], group.lake)) for it in reports)
 
 
-def copy_the_store():
-    """A backup may be replaced meanwhile."""
-    try:
-        return shutil.copytree(first, second, dirs_exist_ok=True)
-    except shutil.Error:
-        return None
-
-
 def erase():
     for name in ("van", "older"):
         print(must_erase_now(group, name, timeout=240), flush=True)
@@ -56,7 +47,7 @@ def go_back():
 
 def move():
     group.must("archive", "pause")
-    until(copy_the_store, 60, "a copy of the store")
+    copy_live_store(first, second)
     group.lake = second
     group.with_archive()
 
@@ -65,7 +56,7 @@ until(lambda: count(sent + older) == 20, 120, "the reports to be archived")
 group.await_backups()
 if "again" in sys.argv:
     go_back()
-    until(copy_the_store, 60, "a copy of the store")
+    copy_live_store(first, second)
     erase()
     go_back()
     move()

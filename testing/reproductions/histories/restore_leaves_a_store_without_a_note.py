@@ -4,10 +4,9 @@ Cold copy; move from store A to B; restore with --from B, as it insists; revoke 
 If that is refused, the operator does as it says. With `archive`, the second restore founds a new group.
 """
 
-import shutil
 import sys
 
-from group import verdict
+from group import copy_live_store, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet, Restored
 
@@ -20,7 +19,7 @@ assert group.report("van", ["a", "b"])
 group.await_archived()
 group.take_cold_copy()
 group.must("archive", "pause")
-shutil.copytree(a, b)
+copy_live_store(a, b)
 group.lake = b
 group.with_archive().await_backups()
 

@@ -12,7 +12,7 @@ import glob
 import shutil
 import sys
 
-from group import verdict
+from group import copy_live_store, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet
 
@@ -52,7 +52,7 @@ assert group.report("van", ["a"])
 group.take_cold_copy()
 group.await_backups()
 (backups,) = glob.glob(f"{group.lake}/group-*/backups")
-shutil.copytree(backups, f"{group.root}/backups")
+copy_live_store(backups, f"{group.root}/backups")
 is_later = mode in ("later", "unheard")
 if not is_later:
     group.must("split", 0)

@@ -10,7 +10,7 @@ import shutil
 import sys
 
 from erasure_rig import until
-from group import verdict
+from group import copy_live_store, verdict
 from restore_rig import Fleet
 
 is_off = "off" in sys.argv
@@ -29,7 +29,7 @@ first, copied = group.lake, group.backups()
 if is_off:
     group.must("archive", "off")
 else:
-    group.lake = shutil.copytree(first, f"{group.root}/second", ignore=shutil.ignore_patterns("*#*"))
+    group.lake = copy_live_store(first, f"{group.root}/second")
     group.with_archive(after="1day")
     until(lambda: all(it - copied[shard] for shard, it in group.backups().items()), 120, "later backups")
 

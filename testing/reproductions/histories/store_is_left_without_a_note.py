@@ -1,9 +1,7 @@
 """Bug 886. The archive moves while the old store is not mounted, so that gets no note. A van is then revoked. A restore from the
 old store must be refused, and name the new one."""
 
-import shutil
-
-from group import verdict
+from group import copy_live_store, verdict
 from sources_rig import Group, mount, unmount
 
 group = Group([1] * 5).found().with_archive("1s")
@@ -11,7 +9,7 @@ group.enroll("stolen")
 group.await_backups()
 group.must("archive", "pause")
 old = group.lake
-group.lake = shutil.copytree(old, f"{group.root}/second-lake", ignore=shutil.ignore_patterns("*#*"))
+group.lake = copy_live_store(old, f"{group.root}/second-lake")
 unmount(old)
 group.with_archive("1s")
 mount(old)

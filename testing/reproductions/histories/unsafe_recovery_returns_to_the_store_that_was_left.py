@@ -6,7 +6,7 @@ import shutil
 import sys
 
 from erasure_rig import until
-from group import noise, pieces_in, verdict
+from group import copy_live_store, noise, pieces_in, verdict
 from restore_rig import wait_for
 from sources_rig import Group, begin_unsafe_recovery, destroy, is_acknowledged, say, tracker
 
@@ -19,7 +19,7 @@ group.kill(4, 5)
 group.must("archive", "pause")
 old, group.lake = (
     group.lake,
-    shutil.copytree(group.lake, f"{group.root}/second-lake", ignore=shutil.ignore_patterns("*#*")),
+    copy_live_store(group.lake, f"{group.root}/second-lake"),
 )
 say(group, "archive", "set", group.lake).check_returncode()
 group.must("revoke", "stolen")

@@ -16,6 +16,7 @@ import subprocess as sp
 import sys
 import tempfile
 import time
+from pathlib import Path
 from types import MappingProxyType
 
 BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
@@ -31,6 +32,24 @@ def noise(count, size=1000):
 def pieces_in(folders):
     """The pieces of history in the folders that match. An unfinished copy of one does not count."""
     return sorted(it for it in glob.glob(f"{folders}/*.par*") if not it.endswith(".partial"))
+
+
+def copy_live_store(store, to):
+    """Copies a folder in which servers may be replacing backups, again and again until no object came or went
+    meanwhile. Unfinished uploads are left out, and what `to` already has is kept. Returns `to`."""
+
+    def objects_in(folder):
+        found = (it for it in Path(folder).rglob("*") if "#" not in it.name and it.is_file())
+        return {it.relative_to(folder) for it in found}
+
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        with tempfile.TemporaryDirectory() as attempt, contextlib.suppress(shutil.Error):
+            shutil.copytree(store, attempt, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*#*"))
+            if objects_in(attempt) == objects_in(store):
+                return shutil.copytree(attempt, to, dirs_exist_ok=True)
+        time.sleep(0.1)
+    sys.exit(f"set-up failed: no copy of {store} was whole")
 
 
 def verdict(broken, summary):

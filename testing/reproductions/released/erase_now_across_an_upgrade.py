@@ -5,7 +5,7 @@ import glob
 import shutil
 
 from erasure_rig import await_archiving, files_with, lake_of, query, secrets, send
-from group import BINARY, verdict
+from group import BINARY, copy_live_store, verdict
 from previous_release import previous
 from restore_rig import Fleet
 
@@ -33,7 +33,7 @@ kept, erased = send(group, "van", secrets(5)), send(group, "private", secrets(5)
 lake = lake_of(group)
 await_archiving(group, kept + erased)
 group.must("archive", "pause")
-group.must("archive", "set", shutil.copytree(lake, f"{group.root}/pond"))
+group.must("archive", "set", copy_live_store(lake, f"{group.root}/pond"))
 
 is_refused("declare-wiped --earlier-stores", "wrenfield upgrade")
 assert len(files_with(erased, group.root)) == len(files_with(erased, lake)) > 0
