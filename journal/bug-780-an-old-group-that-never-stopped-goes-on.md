@@ -1,6 +1,6 @@
 # Bug 780: an old group that never stopped goes on after its restore
 
-Status: fixed, but for a group that runs on while it cannot reach its store. Found by an independent check of the fix of [bug 753](bug-753-the-old-group-came-back.md).
+Status: fixed, but for a group that runs on while it cannot reach its store, and the two cases in the last section. Found by an independent check of the fix of [bug 753](bug-753-the-old-group-came-back.md).
 
 A group is frozen, or cut off from both its operator and its store. It answers no roll call, so `restore` needs no `--despite-running`. When the group wakes it has had no blackout, and so never reads the restore's note.
 It says `healthy`, and acknowledges any vehicle that reaches it and has not met the new group. That includes a vehicle which the new group has revoked.
@@ -23,3 +23,11 @@ That costs each restore 6 s, and a frozen group its service while the store is d
 A group that keeps its quorums while it is cut off from both its store and its operator has no witness to ask. It could stop only by stopping in every outage of the store.
 
 The case is `histories/old_group_wakes_after_its_restore.py`, which now sends its report as the servers wake, with and without their store.
+
+## What a tester of the fix found
+
+Neither has been fixed, and both causes are from reading. Their cases, in `testing/reproductions/histories`, are `manual` since they depend on timing. Both end `BROKEN`, and there is no other test.
+
+- `restarted_leader_serves_after_a_restore.py slow`. Four servers are killed and one is frozen during the restore. They return beside a store that takes 0.8 s a request, and four shards of five acknowledge reports.
+  `silence.rs` stops waiting after 2 s unless the leader was frozen, but a process that has just started has answered no roll call either.
+- `second_restore_blinds_the_roll_call.py`. A second `restore`, which stops at its question, deletes the first one's roll call. So the first exits 0, though the old group has woken and acknowledged a report. `Watch::end` does not check its token.
