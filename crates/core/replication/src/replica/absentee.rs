@@ -1,7 +1,7 @@
 //! When a leader marks a voter away, and what that does to its quorums. `absence.rs` says why it is safe at any time.
 //!
-//! The mark has a price, so it is made only where it can gain: for one voter, which none of the other four hears, or
-//! which has fallen behind on a full disk. Its return is an ordinary mark, made as soon as it answers and has room.
+//! The mark has a price, so it is made only where it can gain: for one voter, which none of the other four hears.
+//! Its return is an ordinary mark, made as soon as it answers.
 
 use directory::{GroupVersion, ServerId};
 
@@ -9,7 +9,7 @@ use super::Replica;
 use crate::Index;
 use crate::absence::{self, AWAY};
 use crate::command::{Command, OnDisk};
-use crate::quorum::{self, Claim, RecoveryState};
+use crate::quorum::{self, Claim};
 
 /// On top of the second after which a follower is no longer live. A process that merely restarts is back sooner.
 const AWAY_AFTER_TICKS: u32 = 20;
@@ -28,8 +28,7 @@ impl Replica {
             .membership
             .members()
             .any(|it| self.is_barred(it, 0));
-        let is_absent = !is_heard || self.is_starved(absentee);
-        if is_absent && !is_any_barred && !self.roster.removed.contains(&absentee) {
+        if !is_heard && !is_any_barred && !self.roster.removed.contains(&absentee) {
             // Or it would keep the weight that it had.
             self.forget_follower(absentee);
             let mark = Command::MarkRecovered(absentee, AWAY, OnDisk::Same);
@@ -37,54 +36,14 @@ impl Replica {
         }
     }
 
-    /// Call it before each tick.
-    pub fn note_full_disks(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.full_disks = Vec::from_iter(servers);
-    }
-
-    /// Whether a voter is marked away, has no room, and is not known to be needed. It should be sent no entries.
-    pub fn is_away_for_want_of_room(&self, server: ServerId) -> bool {
-        let claim_of = |voter| {
-            let follower = (self.leadership.as_ref()).and_then(|it| it.followers.get(&voter));
-            Claim {
-                reached: (voter != server).into(),
-                recovery: match follower {
-                    Some(it) => it.weight,
-                    None if voter == self.setup.me => self.own_weight(),
-                    None => RecoveryState::Recovering,
-                },
-            }
-        };
-        self.full_disks.contains(&server) && self.is_barred(server, 0) && self.reached(claim_of) > 0
-    }
-
-    /// Once a log holds a voter's return, rebooted replicas wait for it again. So they recover first, and it must have
-    /// room for what it has missed.
-    pub(super) fn must_stay_away(&self, server: ServerId) -> bool {
-        let is_recovered = self.leadership.as_ref().is_some_and(|it| it.is_recovered);
-        self.excused() == Some(server) && !is_recovered || self.is_away_for_want_of_room(server)
-    }
-
-    /// Whether it answers, but has fallen behind on a full disk. After a power cut it could not save what it has missed.
-    fn is_starved(&self, server: ServerId) -> bool {
-        self.full_disks.contains(&server)
-            && self.leadership.as_ref().is_some_and(|leadership| {
-                let follower = leadership.followers.get(&server);
-                follower.is_some_and(|it| it.is_live() && !leadership.is_caught_up(it))
-            })
-    }
-
-    /// The voter that has for long enough been the only silent one or, if none is silent, the only starved one.
+    /// The voter that has for long enough been the only silent one.
     fn tick_absence(&mut self) -> Option<ServerId> {
         let followers = &self.leadership.as_ref()?.followers;
         let is_silent = |it: &ServerId| !followers.get(it).is_some_and(|it| it.is_live());
-        let mut absent = Vec::from_iter(self.other_voters().filter(is_silent));
-        if absent.is_empty() {
-            absent.extend(self.other_voters().filter(|it| self.is_starved(*it)));
-        }
+        let silent = Vec::from_iter(self.other_voters().filter(is_silent));
         let (commit, last) = (self.commit(), self.log().last());
         let leadership = self.leadership.as_mut()?;
-        leadership.absentee = match (&absent[..], leadership.absentee) {
+        leadership.absentee = match (&silent[..], leadership.absentee) {
             (&[only], Some((same, ticks))) if only == same => Some((only, ticks.saturating_add(1))),
             (&[only], _) => Some((only, 0)),
             _ => None,

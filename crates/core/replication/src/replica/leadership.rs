@@ -177,9 +177,6 @@ impl Replica {
         let last_mark = |server| self.marks_for(server).next();
         let mut newcomers = Vec::new();
         for (&server, follower) in leadership.followers.iter().filter(|it| !it.1.is_marked) {
-            if self.must_stay_away(server) {
-                continue;
-            }
             let peer = &self.peers[&server];
             let incarnation = peer.incarnation;
             // A mark takes the vote from the run that the last one names, which a late message from a dead

@@ -31,10 +31,6 @@ impl DiskLevels {
         self.0.get(&server).copied().unwrap_or_default()
     }
 
-    pub fn full(&self) -> impl Iterator<Item = ServerId> {
-        (self.0.keys().copied()).filter(|it| self.of(*it) == DiskLevel::Full)
-    }
-
     /// `status` gives the leader's view, and is called only if some disk is short.
     pub fn policy(&self, status: impl FnOnce() -> replication::RaftStatus) -> LowDiskPolicy {
         if self.0.is_empty() {
