@@ -88,6 +88,7 @@ impl Recover {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let wishes = self.wishes(&authority)?;
+        self.target.check_is_own_admin(paths)?;
         let ask = |harm: Option<String>| harm.map_or(Ok(()), |it| self.consent.ask(&it));
         ask(wishes.harm(&authority, &self.target.connect(paths)?)?)?;
         survey::reinstate(&mut authority, &wishes.reinstated(), &self.consent)?;

@@ -87,6 +87,19 @@ impl Target {
         Ok(())
     }
 
+    /// For a command that changes the records in `paths` before any server has had the chance to refuse it.
+    pub fn check_is_own_admin(&self, paths: &Paths) -> anyhow::Result<()> {
+        let folder = self.credentials(paths);
+        let credentials = Credentials::load(&folder)?;
+        ensure!(
+            matches!(credentials.identity(), Identity::Admin(_)),
+            "the credentials in {} are those of {}, so nothing was changed. Give an admin's with --credentials",
+            folder.display(),
+            credentials.identity()
+        );
+        self.check_is_one_group(paths)
+    }
+
     pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
         self.check_is_one_group(paths)?;
         let mut addresses = self.api.clone();
