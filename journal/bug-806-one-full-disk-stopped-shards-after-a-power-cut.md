@@ -1,18 +1,25 @@
 # Bug 806: one full disk stopped shards after a power cut
 
-Status: fixed for one full disk, and open for two. Found by a tester of the core.
+Status: fixed, but open where the full server itself keeps its power. Found by a tester of the core.
 
 One disk of five was `full`, and its shards went on without it. After a power cut they needed all five voters, so they sent it all that it had missed. It ran out of room and left service, and the other four waited for it.
 
-A full voter answers heartbeats, so it was never [marked away](absent-voters.md). Three rules are new:
+Our first fix [marked the full voter away](absent-voters.md). That did nothing for two full disks, and caused bugs [1090](bug-1090-making-room-did-not-resume-a-shard.md) and [1091](bug-1091-a-full-voter-took-the-only-away-mark.md), so it was undone.
 
-- A lone voter that has fallen behind on a full disk is marked away.
-- While it is full, it stays away and is sent nothing, unless the others are too few without it.
-- No voter's return is proposed until the leader has recovered. A return in the log makes rebooted replicas wait for that voter again.
+Rebooted replicas wait for all five to learn that no later leader was elected, and not to get five copies. So a full voter is now a *witness* (`replica/witnesses.rs`):
 
-The model already lets a leader mark any voter away or back at any time, so these change only when that is done.
+- An entry is committed once every other voter has saved it, and each witness has then answered a heartbeat in the leader's term.
+- Three of those that saved it must be neither blank nor marked away. An unsafe recovery has no witnesses.
+- A witness has rebooted, and the log has not marked it since.
+- It is given no mark and no entries while that is enough. Elections, reads and formats are unchanged.
 
-The cost is that of [bug 813](bug-813-two-fail-as-a-third-returns.md). If two more voters fail beside a full one, the shard now stops answering queries too. Before, it only refused reports.
-Only one voter can be away, so with two full disks a power cut can still leave a shard waiting until room is made.
+Two drafts were unsafe:
 
-`a_full_disk_that_has_missed_more_than_fits_stops_no_shard_after_a_blackout` shows the fix, and `known_issue_806_two_full_disks_stop_shards_after_a_blackout` what is left.
+- One took any heartbeat that was later than the entry. But the witness might then be elected without the entry, by voters that go back to old disks and ack it. We found that by reading, since the model's commits are one step.
+- One let a recovered voter be a witness. The model lost entries in four steps: witnesses and a saver's former machine made a quorum. That is now its flaw `AnyVoterMayWitness`. 400 seeds of the replication simulation had passed.
+
+So if two others reboot and the full server does not, it is still sent all that it missed. If that does not fit, the shard waits until room is made: `known_issue_806_two_reboots_beside_a_full_disk_stop_shards`. What is left to try is to have it give up being recovered.
+
+The cost is that a full voter now stays unrecovered after a power cut until it has room, even if what it missed would have fitted. Until then it cannot stand in for two others.
+
+Every scenario of the model allows witnesses. The replication simulation has a mix with them. `a_full_disk_that_has_missed_more_than_fits_stops_no_shard_after_a_blackout` and `two_full_disks_stop_no_shard_after_a_blackout` show the fix.

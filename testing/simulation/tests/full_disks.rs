@@ -402,17 +402,22 @@ fn disks_that_five_copies_have_filled_go_back_to_coded() {
 
 #[test]
 fn a_full_disk_that_has_missed_more_than_fits_stops_no_shard_after_a_blackout() {
-    (1..=3).for_each(|seed| black_out_beside_full_disks(seed, &[ServerId(5)]));
+    (1..=3).for_each(|seed| black_out_beside_full_disks(seed, &[ServerId(5)], 5));
 }
 
-/// Only one voter can be marked away.
+#[test]
+fn two_full_disks_stop_no_shard_after_a_blackout() {
+    black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)], 5);
+}
+
+/// A voter that has not rebooted can be no witness.
 #[test]
 #[should_panic(expected = "after 20s")]
-fn known_issue_806_two_full_disks_stop_shards_after_a_blackout() {
-    black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)]);
+fn known_issue_806_two_reboots_beside_a_full_disk_stop_shards() {
+    black_out_beside_full_disks(1, &[ServerId(5)], 2);
 }
 
-fn black_out_beside_full_disks(seed: u64, full: &[ServerId]) {
+fn black_out_beside_full_disks(seed: u64, full: &[ServerId], rebooted: u16) {
     let mut world = flushing_at(1 << 20, seed, 5, []);
     full.iter().for_each(|&id| make_full(&mut world, id));
     let used = world.used_bytes(ServerId(1));
@@ -420,7 +425,7 @@ fn black_out_beside_full_disks(seed: u64, full: &[ServerId]) {
         (world.used_bytes(ServerId(1)) < used + 8 * RESERVE_BYTES).then_some("it has missed little")
     });
 
-    for id in world.servers() {
+    for id in (1..=rebooted).map(ServerId) {
         world.inflict(Fault::CutPower(id));
         world.inflict_after(seconds(1), Fault::Restart(id, OnDisk::Kept));
     }

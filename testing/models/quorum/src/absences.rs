@@ -82,6 +82,7 @@ impl Scenario {
                 leader: 0,
                 what,
                 followers: present,
+                witnesses: 0,
             };
             self.take(&mut state, step);
         }

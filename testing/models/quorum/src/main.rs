@@ -126,6 +126,8 @@ enum Flaw {
     AnyMarkExcuses,
     /// It is not waited for until its return is known to be committed.
     OnlyACommittedReturnIsAwaited,
+    /// A full voter need not save, even if it is recovered.
+    AnyVoterMayWitness,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -289,7 +291,7 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 &[first, second],
                 bounds(3, 0, 0, Some(2)),
             ),
-            vec![],
+            vec![AnyVoterMayWitness],
         ),
         (
             with_absences("an absence", Running, &[first], bounds(4, 0, 0, None)),
@@ -397,6 +399,7 @@ impl Model for Scenario {
                     leader,
                     what: Proposal::MarkRecovered,
                     followers,
+                    witnesses: 0,
                 },
             ];
             (0..5)

@@ -31,6 +31,8 @@ pub enum Step {
         leader: usize,
         what: Proposal,
         followers: Set,
+        /// These have full disks. They say that they know of no later term, and save nothing, not even this one.
+        witnesses: Set,
     },
 }
 
@@ -75,12 +77,22 @@ impl Scenario {
             }
             for what in self.proposals(state, me) {
                 let reachable = set_of(state, |it| it.disk.term <= server.disk.term);
+                let applied = server.leads.unwrap_or(0);
+                let fit = set_of(state, |it| self.may_witness(state, server, applied, it));
                 subsets(reachable, me).for_each(|followers| {
-                    offer(Step::Replicate {
+                    let step = |witnesses| Step::Replicate {
                         leader: me,
                         what,
                         followers,
-                    })
+                        witnesses,
+                    };
+                    offer(step(0));
+                    let rest = reachable & !followers & fit;
+                    let commits =
+                        |witnesses| self.is_quorum_with(state, me, applied, followers, witnesses);
+                    if rest != 0 && commits(rest) && !commits(0) {
+                        offer(step(rest));
+                    }
                 });
             }
         }
@@ -140,18 +152,23 @@ impl Scenario {
                 leader,
                 what,
                 followers,
+                witnesses,
             } => {
                 let applied = state.servers[leader]
                     .leads
                     .expect("only a leader was offered this");
                 let last = self.append(state, leader, applied, what);
+                for witness in members(witnesses) {
+                    state.servers[witness].marks[usize::from(last)] = None;
+                    state.servers[witness].joins &= !(1 << last);
+                }
                 let Entry { term, stage, .. } = state.entry(last);
                 for server in members(followers) {
                     let server = &mut state.servers[server];
                     (server.disk.term, server.disk.last, server.leads) = (term, last, None);
                 }
                 state.servers[leader].leads = Some(applied);
-                if self.is_quorum(state, leader, applied, followers) {
+                if self.is_quorum_with(state, leader, applied, followers, witnesses) {
                     state.has_forked |= !state.holds(last, state.committed);
                     state.committed = last;
                     members(followers).for_each(|server| self.apply_marks(state, server));
@@ -278,11 +295,25 @@ impl Scenario {
         state.servers[me] = server;
     }
 
-    /// Word of removals spreads by gossip, so `judge` may count with it or without.
     pub fn is_quorum(&self, state: &State, judge: usize, applied: EntryId, servers: Set) -> bool {
+        self.is_quorum_with(state, judge, applied, servers, 0)
+    }
+
+    /// Word of removals spreads by gossip, so `judge` may count with it or without.
+    fn is_quorum_with(
+        &self,
+        state: &State,
+        judge: usize,
+        applied: EntryId,
+        servers: Set,
+        witnesses: Set,
+    ) -> bool {
         let judge = &state.servers[judge];
         let excused = self.excused(state, judge.disk.last, applied);
         let weight = |server| match self.weight_in(state, judge, server) {
+            _ if witnesses != 0 && self.is_barred(state, server, judge.disk.last, applied) => {
+                RecoveryState::Blank
+            }
             RecoveryState::Recovered if self.is_barred(state, server, judge.disk.last, applied) => {
                 RecoveryState::Recovering
             }
@@ -293,8 +324,11 @@ impl Scenario {
             let halves =
                 fives_at(state.entry(applied).stage).map(|five| &self.fives[usize::from(five)]);
             let claim = |ServerId(id)| Claim {
-                reached: u64::from(servers >> id & 1),
-                recovery: weight(&state.servers[usize::from(id)]),
+                reached: u64::from((servers | witnesses) >> id & 1),
+                recovery: match witnesses >> id & 1 {
+                    0 => weight(&state.servers[usize::from(id)]),
+                    _ => RecoveryState::Blank,
+                },
             };
             quorum::reached(
                 halves,
@@ -308,6 +342,20 @@ impl Scenario {
         };
         let removed = set_of(state, |it| it.is_removed);
         counts_without(0) || removed != 0 && counts_without(removed)
+    }
+
+    fn may_witness(
+        &self,
+        state: &State,
+        leader: &Server,
+        applied: EntryId,
+        server: &Server,
+    ) -> bool {
+        let (last, ours) = (leader.disk.last, Incarnation(server.incarnation.into()));
+        self.flaw == Some(Flaw::AnyVoterMayWitness)
+            || self.weight_in(state, leader, server) == RecoveryState::Recovering
+                && state.marks(server, last).all(|it| it.incarnation != ours)
+                && !self.is_barred(state, server, last, applied)
     }
 
     fn weight_in(&self, state: &State, judge: &Server, server: &Server) -> RecoveryState {

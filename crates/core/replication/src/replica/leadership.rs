@@ -9,6 +9,7 @@ use directory::ServerId;
 use super::Replica;
 use super::feeding::Feed;
 use super::read_index::ReadIndex;
+use super::testimony::Testimony;
 use crate::adapter::Resend;
 use crate::command::{Command, OnDisk};
 use crate::message::{Body, Header};
@@ -43,6 +44,7 @@ pub(super) struct Leadership {
 
 #[derive(Default)]
 pub(super) struct Follower {
+    pub testimony: Testimony,
     /// As it claims, unless the log shows that it has been replaced.
     pub recovery: RecoveryState,
     /// What it counts for in a quorum: its recovery, or more if we accept its proof.
@@ -177,6 +179,9 @@ impl Replica {
         let last_mark = |server| self.marks_for(server).next();
         let mut newcomers = Vec::new();
         for (&server, follower) in leadership.followers.iter().filter(|it| !it.1.is_marked) {
+            if self.needs_only_the_word_of(server) {
+                continue;
+            }
             let peer = &self.peers[&server];
             let incarnation = peer.incarnation;
             // A mark takes the vote from the run that the last one names, which a late message from a dead
@@ -284,7 +289,11 @@ impl Replica {
             Body::HeartbeatReply { round } => {
                 follower.answered_round = follower.answered_round.max(round);
                 follower.feed.on_heartbeat_reply(round, now);
+                follower.testimony.on_heartbeat_reply(round);
                 self.count_rounds();
+                if self.is_witness(from) {
+                    self.count_acks();
+                }
                 self.resend_if_stalled(from);
             }
             _ => {}
@@ -294,26 +303,40 @@ impl Replica {
         }
     }
 
-    /// Passes acks on to `raft`, our own disk's included. It commits what any three hold, so it
-    /// hears of a recovering ack only as far as a quorum has got. Dropping such acks would be as
-    /// safe, but `raft` sends a follower more only as it acks.
-    pub(super) fn count_acks(&mut self) {
-        let Some(leadership) = &self.leadership else {
-            return;
-        };
-        let own = Claim {
-            reached: self.persisted(),
-            recovery: self.own_weight(),
-        };
-        let claim_of = |server| match leadership.followers.get(&server) {
+    pub(super) fn saved_by(&self, server: ServerId) -> Claim {
+        match self
+            .leadership
+            .as_ref()
+            .and_then(|it| it.followers.get(&server))
+        {
             Some(follower) => Claim {
                 reached: follower.acked,
                 recovery: follower.weight,
             },
-            None if server == self.setup.me => own,
+            None if server == self.setup.me => Claim {
+                reached: self.persisted(),
+                recovery: self.own_weight(),
+            },
             None => Claim::default(),
+        }
+    }
+
+    /// Passes acks on to `raft`, our own disk's included. It commits what any three hold, so it
+    /// hears of a recovering ack only as far as a quorum has got. Dropping such acks would be as
+    /// safe, but `raft` sends a follower more only as it acks.
+    pub(super) fn count_acks(&mut self) {
+        if self.leadership.is_none() {
+            return;
+        }
+        let own = self.saved_by(self.setup.me);
+        let claim_of = |server| match server == self.setup.me {
+            true => own,
+            false => self.saved_by(server),
         };
-        let safe = self.reached(claim_of).max(self.commit());
+        let safe = self
+            .reached(claim_of)
+            .max(self.witnessed())
+            .max(self.commit());
         let abandoned = self.abandoned_voters();
         let news = self.raft.matched().filter_map(|(server, matched)| {
             let credit = match claim_of(server) {

@@ -106,6 +106,7 @@ impl Replica {
     }
 
     fn send_round(&mut self, now: Duration) {
+        let saved = self.awaiting_witnesses();
         let Some(leadership) = &mut self.leadership else {
             return;
         };
@@ -119,6 +120,7 @@ impl Replica {
         self.round = rounds.sent;
         for follower in leadership.followers.values_mut().filter(|it| it.is_live()) {
             follower.feed.on_heartbeat(self.round, now);
+            follower.testimony.on_heartbeat(self.round, saved);
         }
         self.raft.send_heartbeats();
         self.collect();

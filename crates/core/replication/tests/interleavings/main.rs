@@ -7,6 +7,7 @@ mod former_voters;
 mod proofs;
 mod replaced;
 mod unsafe_recovery;
+mod witnesses;
 
 use bench::{ALL, Bench};
 use bytes::Bytes;

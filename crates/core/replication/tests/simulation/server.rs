@@ -217,6 +217,14 @@ impl World {
         }
         // The operator's command is repeated for ever.
         process.replica.bootstrap(&self.bootstrapped);
+        let turn = self.seed + now.as_secs() / 7;
+        let is_full = |id: &ServerId| {
+            now < self.disks_fill_until
+                && (turn + u64::from(id.0)).is_multiple_of(3 + self.seed % 3)
+        };
+        process
+            .replica
+            .note_full_disks(SERVERS.into_iter().filter(is_full));
         process.replica.tick(now);
         // As if no other voter heard it, so that marks are often mistaken.
         process.replica.mark_any_absentee(|_, _| false);
@@ -244,6 +252,10 @@ impl World {
         self.process(me).replica.drain(now, batch, &mut out);
         self.server(me).proof = self.process(me).replica.proof();
         for (to, message) in out.messages {
+            if message.has_entries() && self.process(me).replica.needs_only_the_word_of(to) {
+                self.checker.saw("witness");
+                continue;
+            }
             self.transmit(me, to, &message);
         }
         if let Some(write) = out.write {

@@ -43,6 +43,8 @@ pub struct World {
     pub machines_freeze: bool,
     /// Whether an ambush lies in wait for a voter that has been away.
     pub ambushes_returns: bool,
+    /// Until then some servers are said to have full disks, and others every few seconds.
+    pub disks_fill_until: Duration,
     pub servers: BTreeMap<ServerId, Server>,
     pub network: Network,
     pub checker: Checker,
@@ -98,6 +100,7 @@ impl World {
             trace: false,
             machines_freeze: false,
             ambushes_returns: false,
+            disks_fill_until: Duration::ZERO,
             servers: SERVERS
                 .map(|id| (id, Server::new(INITIAL_VOTERS.contains(&id))))
                 .into(),

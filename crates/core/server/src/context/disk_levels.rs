@@ -31,6 +31,10 @@ impl DiskLevels {
         self.0.get(&server).copied().unwrap_or_default()
     }
 
+    pub fn full(&self) -> impl Iterator<Item = ServerId> {
+        (self.0.keys().copied()).filter(|it| self.of(*it) == DiskLevel::Full)
+    }
+
     /// `status` gives the leader's view, and is called only if some disk is short.
     pub fn policy(&self, status: impl FnOnce() -> replication::RaftStatus) -> LowDiskPolicy {
         if self.0.is_empty() {
@@ -68,7 +72,7 @@ impl DiskLevels {
         LowDiskPolicy {
             refuses_reports: !has_quorum(DiskLevel::Ample, false)
                 && has_quorum(DiskLevel::Full, false),
-            // Without three recovered voters, a commit needs all five.
+            // Without three recovered voters, a commit needs all five, and the replica says which may be mere witnesses.
             left_behind: if has_quorum(DiskLevel::Low, true) {
                 full.collect()
             } else {
