@@ -256,7 +256,7 @@ paths:
                     type: [integer, "null"]
                     description: Every report acknowledged before the call lies before this position. Null if you are far behind, or the shard has split.
                   history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
-                  alarms: { type: integer, description: How many of the shard's vehicles say that it has lost reports. It is left out if none does. }
+                  alarms: { type: integer, description: How many of the shard's vehicles say that it has lost reports. A limited reader is told only of its own. It is left out if none does. }
                   perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
                   follows_loss_ms: *follows_loss
                   reports:
@@ -1064,6 +1064,7 @@ components:
       type: object
       required: [commands, refused]
       properties:
+        results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. Ignore it until you have caught up once. It is left out if false." }
         commands:
           type: array
           items:

@@ -242,7 +242,11 @@ class CommandJudge:
         if reason == "expired":
             return self.has_cause(command, "expired", e)
         if reason == "too_old":
-            return self.may_be_forgotten(command, e)
+            is_replaced = any(it["v"] == v and it["state"] == "replaced" for it in e["told"])
+            was_barred = any(command.was_called(verb, e["t1"]) for verb in ("cancel", "abandon"))
+            return (
+                is_replaced or was_barred and not self.known(command, e) or self.may_be_forgotten(command, e)
+            )
         return reason == "may_have_arrived" and not self.known(command, e) & NEVER_OFFERED
 
     def on_mail_page(self, e):

@@ -238,6 +238,116 @@ fn a_repeat_that_its_mailbox_has_forgotten_is_refused() {
     assert_eq!(submit(&mut world, &signed_again), [Some(Refused::TooOld)]);
 }
 
+fn sign_again(world: &mut World, first: &Sending) -> Sending {
+    let mut again = first.clone();
+    let fresh = world.sign_command([], "", b"", HOUR).heading;
+    (again.heading.issued, again.heading.expires) = (fresh.issued, fresh.expires);
+    again
+}
+
+fn finish_jobs(world: &mut World, rounds_of_12: usize) {
+    for _ in 0..rounds_of_12 {
+        (0..12).for_each(|_| _ = send(world, 0, "", b"job"));
+        drive(world, 0);
+        drive(world, 0);
+    }
+}
+
+#[test]
+fn a_done_command_is_not_taken_again_however_it_is_pushed_out() {
+    let mut world = small(21);
+    let first = world.sign_command([0], "", b"unlock", HOUR);
+    submit(&mut world, &first);
+    drive(&mut world, 0);
+    (0..40).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
+    assert_eq!(states(&mut world, 0)[0], State::Done);
+
+    finish_jobs(&mut world, 3);
+
+    let again = sign_again(&mut world, &first);
+    assert_eq!(submit(&mut world, &again), [Some(Refused::TooOld)]);
+}
+
+#[test]
+fn a_cancelled_command_is_not_taken_again_after_its_expiry() {
+    let mut world = small(22);
+    let first = world.sign_command([0], "", b"unlock", 5 * SECOND);
+    submit(&mut world, &first);
+    world.act_on(0, Action::Cancel, Some(first.heading.id));
+    world.run_for(6 * SECOND);
+    (0..34).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
+
+    let again = sign_again(&mut world, &first);
+    assert_eq!(submit(&mut world, &again), [Some(Refused::TooOld)]);
+}
+
+#[test]
+fn a_cancel_binds_a_send_that_is_still_on_its_way() {
+    let mut world = small(23);
+    let late = world.sign_command([0], "", b"unlock", HOUR);
+    let cancel = world.act_on(0, Action::Cancel, Some(late.heading.id));
+    assert_eq!(cancel.refused, Some(Refused::NoSuchCommand));
+    split_shard_of(&mut world, 0);
+
+    assert_eq!(submit(&mut world, &late), [Some(Refused::TooOld)]);
+    drive(&mut world, 0);
+    assert_eq!(world.commands_handed_to(0), []);
+}
+
+#[test]
+fn a_setting_that_is_replaced_as_it_arrives_is_refused_each_time() {
+    let mut world = small(24);
+    let behind = world.sign_command([0], "immobiliser", b"off", HOUR);
+    world.run_for(SECOND);
+    send(&mut world, 0, "immobiliser", b"on");
+    drive(&mut world, 0);
+
+    for _ in 0..2 {
+        assert_eq!(submit(&mut world, &behind), [Some(Refused::TooOld)]);
+    }
+    let again = send(&mut world, 0, "immobiliser", b"off");
+    drive(&mut world, 0);
+    assert_eq!(world.commands_handed_to(0).last(), Some(&again));
+}
+
+#[test]
+fn replaced_settings_do_not_cost_a_late_result() {
+    let mut world = small(25);
+    world.finish_commands(false);
+    let slow = world.sign_command([0], "", b"read", 10 * SECOND);
+    submit(&mut world, &slow);
+    drive(&mut world, 0);
+    (0..40).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
+
+    world.finish_commands(true);
+    drive(&mut world, 0);
+
+    let found = world.act_on(0, Action::Look, Some(slow.heading.id));
+    assert!(found.commands[0].progress.result.is_some());
+}
+
+#[test]
+fn the_feed_says_if_its_cursor_is_behind_a_forgotten_result() {
+    let mut world = small(26);
+    let follow = |world: &mut World, after, only_from: Option<&str>| {
+        let (shard, only_from) = (world.shard_of(0), only_from.map(Into::into));
+        let cursor = mail::Cursor { shard, after };
+        world.call_mailboxes(mail::Request::Follow { cursor, only_from })
+    };
+    finish_jobs(&mut world, 1);
+    let read = follow(&mut world, 0, None).next[0].after;
+    finish_jobs(&mut world, 2);
+    assert!(!follow(&mut world, read, None).results_missed);
+
+    finish_jobs(&mut world, 1);
+    split_shard_of(&mut world, 0);
+
+    let page = follow(&mut world, read, None);
+    assert!(page.results_missed);
+    assert!(!follow(&mut world, page.next[0].after, None).results_missed);
+    assert!(!follow(&mut world, read, Some("another")).results_missed);
+}
+
 #[test]
 fn neither_an_expired_command_nor_a_revoked_senders_is_offered() {
     let mut world = small(9);

@@ -263,9 +263,9 @@ pub enum Refused {
         "the command is dated in the future, or expires over 30 days from now; check this machine's clock"
     )]
     TooFarAhead,
-    /// It may be a repeat of one that the mailbox has forgotten.
+    /// It may be a repeat of one that the mailbox has forgotten, or it is a setting whose later value came first.
     #[error(
-        "it may repeat a command that has ended: it has that one's id, or was signed before it"
+        "it has the id of a command that was cancelled or has ended, or was signed before one that the mailbox has had; if it is new, check the senders' clocks, and send it again under a new key"
     )]
     TooOld,
     /// The sender's key does not count.
@@ -297,6 +297,9 @@ pub struct Answer {
     pub outcomes: Vec<Outcome>,
     /// For [`Request::Follow`]: where to go on. There are two if the shard has split.
     pub next: Vec<Cursor>,
+    /// For the same: a result that came after the cursor has been forgotten.
+    #[serde(with = "directory::since_v3")]
+    pub results_missed: bool,
 }
 
 /// A place among the changes to one shard's mailboxes.

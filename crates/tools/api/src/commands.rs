@@ -151,6 +151,9 @@ pub struct Commands {
     /// Of the feed: go on from each of these, in place of the cursor that was given.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub next: Vec<CursorText>,
+    /// Of the feed: a result that came after the cursor has been forgotten. Ignore it until you have caught up once.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub results_missed: bool,
 }
 
 /// One command for one vehicle.
@@ -204,6 +207,7 @@ impl From<mail::Answer> for Commands {
     fn from(answer: mail::Answer) -> Self {
         let mut all = Self {
             next: answer.next.into_iter().map(CursorText).collect(),
+            results_missed: answer.results_missed,
             ..Self::default()
         };
         for outcome in answer.outcomes {

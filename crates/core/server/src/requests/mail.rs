@@ -45,12 +45,14 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
 pub(super) struct Gathered {
     outcomes: Vec<Outcome>,
     next: Vec<Cursor>,
+    results_missed: bool,
 }
 
 impl Gathered {
     pub fn add(&mut self, answer: Answer) {
         self.outcomes.extend(answer.outcomes);
         self.next.extend(answer.next);
+        self.results_missed |= answer.results_missed;
     }
 
     /// Every call is safe to repeat, so unless all its vehicles have an answer its caller is told to try again.
@@ -60,7 +62,11 @@ impl Gathered {
         silent: Option<&LogId>,
         cx: &Context,
     ) -> Result<crate::Answer, Refusal> {
-        let Self { mut outcomes, next } = self;
+        let Self {
+            mut outcomes,
+            next,
+            results_missed,
+        } = self;
         if let Some(&log) = silent {
             return Err(Refusal::Unavailable(log));
         } else if !matches!(request, Request::Follow { .. }) {
@@ -74,6 +80,10 @@ impl Gathered {
             let vehicles = BTreeSet::from_iter(request.vehicles());
             outcomes = vehicles.into_iter().map(take).collect::<Result<_, _>>()?;
         }
-        Ok(crate::Answer::Mail(Answer { outcomes, next }))
+        Ok(crate::Answer::Mail(Answer {
+            outcomes,
+            next,
+            results_missed,
+        }))
     }
 }

@@ -3,7 +3,7 @@
 
 use api::{PublicDirectory, Scope};
 use directory::{Directory, Layout};
-use server::{Answer, Query};
+use server::{Answer, FeedPage, Flagged, Query};
 use wire::{SessionId, ShardId};
 
 use super::failure::Unavailable;
@@ -58,12 +58,36 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
         _ if !scope.is_partial() => {}
         Answer::Found(found) => found.retain(|it| reaches(it.session)),
         Answer::Roots(roots) => roots.retain(|it| leads_to(scope, *it, layout)),
-        Answer::Feed(page) => {
-            page.reports.retain(|it| reaches(it.session));
-            if let Some(names) = &mut page.names {
+        // Each field is named, so that a new one does not compile until it has been thought of here.
+        Answer::Feed(FeedPage {
+            reports,
+            next,
+            names,
+            flagged,
+            children: _,
+            end: _,
+            history_starts: _,
+        }) => {
+            reports.retain(|it| reaches(it.session));
+            *flagged = flagged.take().and_then(|it| {
+                let Flagged {
+                    alarms: _,
+                    mut sessions,
+                    follows_loss,
+                } = *it;
+                sessions.retain(|it| reaches(*it));
+                let alarms = sessions.len() as u64;
+                Flagged {
+                    alarms,
+                    sessions,
+                    follows_loss,
+                }
+                .if_any()
+            });
+            if let Some(names) = names {
                 **names = names.iter().filter(|it| reaches(it.0)).collect();
             }
-            if let Some(read) = &mut page.next.partly_read
+            if let Some(read) = &mut next.partly_read
                 && let Some(session) = skip_others(scope, read.last.0)
             {
                 read.last = read.last.max((session, 0));

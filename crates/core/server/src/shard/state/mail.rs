@@ -7,11 +7,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use directory::Bucket;
+use directory::{Bucket, since_v3};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::mail::{Heading, Progress, Sending, State, Status, Totals};
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
+
+use super::mail_marks::Marks;
 
 /// The most that each takes in a checkpoint, apart from the names, payload, signature and result that it has.
 const MAILBOX_BYTES: u64 = 32;
@@ -37,6 +39,8 @@ pub(crate) struct Mailboxes {
     last_change: u64,
     /// The history that the parent's log was in as it gave all of these, or 0.
     imported_in: u64,
+    #[serde(with = "since_v3")]
+    pub marks: Marks,
     #[serde(skip)]
     totals: Totals,
 }
@@ -48,6 +52,8 @@ pub(crate) struct Part {
     mailboxes: BTreeMap<SessionId, Arc<Mailbox>>,
     last_change: u64,
     history: u64,
+    #[serde(with = "since_v3")]
+    marks: Marks,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -67,8 +73,8 @@ pub(crate) struct Mailbox {
     pub letters: Vec<Letter>,
     /// The latest dates of issue and of expiry among the letters that it has forgotten.
     pub forgotten: (WallTime, WallTime),
-    /// The ids of forgotten letters that were never done, oldest first, each until it expires. The vehicle could not tell
-    /// that one which was signed again was a repeat.
+    /// The ids of forgotten letters, oldest first, each until a date. A vehicle that was never given one, or has a new
+    /// tracker, could not tell that one which was signed again was a repeat.
     pub spent: Vec<(CommandId, WallTime)>,
 }
 
@@ -107,6 +113,13 @@ pub(crate) enum Change {
     Import(Part),
     /// The import begins again.
     Clear,
+    /// Has the mailbox refuse this id until that date, and no longer.
+    Spend(
+        #[serde(serialize_with = "since_v3::variant")] SessionId,
+        CommandId,
+        WallTime,
+    ),
+    Mark(#[serde(serialize_with = "since_v3::variant")] Marks),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -204,13 +217,28 @@ impl Mailbox {
         if letter.progress.state != State::Done {
             self.spent.push((heading.id, heading.expires));
         }
-        self.spent.retain(|(_, expires)| date < *expires);
-        (self.spent).drain(..self.spent.len().saturating_sub(MAX_SPENT_IDS));
+        self.trim_spent(date);
         letter
+    }
+
+    fn spend(&mut self, id: CommandId, until: WallTime, date: WallTime) {
+        self.forgotten.1 = self.forgotten.1.max(until);
+        self.spent.retain(|it| it.0 != id);
+        self.spent.push((id, until));
+        self.trim_spent(date);
+    }
+
+    fn trim_spent(&mut self, date: WallTime) {
+        self.spent.retain(|(_, until)| date < *until);
+        (self.spent).drain(..self.spent.len().saturating_sub(MAX_SPENT_IDS));
     }
 }
 
 impl Batch {
+    pub fn is_for_many(&self) -> bool {
+        self.letters >= 8
+    }
+
     pub fn bytes_of(heading: &Heading, payload: &[u8]) -> u64 {
         BATCH_BYTES + (heading.sender.name.len() + heading.setting.len() + payload.len()) as u64
     }
@@ -326,6 +354,13 @@ impl Mailboxes {
             Change::Drop(_) => {}
             Change::Import(ref part) => self.import(part),
             Change::Clear => *self = Self::default(),
+            Change::Spend(session, id, until) => {
+                self.amend(session, |it| it.spend(id, until, date))
+            }
+            Change::Mark(ref marks) => {
+                self.marks.add(marks);
+                self.marks.make_room(date);
+            }
         }
     }
 
@@ -392,11 +427,7 @@ impl Mailboxes {
         let place = letters.iter().position(|it| it.batch == batch)?;
         if let Step::Forget = step {
             let heading = self.batches[&batch].heading.clone();
-            let mailbox = self.mailbox_mut(session);
-            let before = mailbox.bytes();
-            let letter = mailbox.forget(place, &heading, date);
-            let after = mailbox.bytes();
-            self.totals.bytes = self.totals.bytes + after - before;
+            let letter = self.amend(session, |it| it.forget(place, &heading, date));
             self.uncount(&letter);
             return None;
         }
@@ -411,6 +442,14 @@ impl Mailboxes {
             session,
             entered: Some(state).filter(|it| *it != last.progress.state),
         })
+    }
+
+    /// Counts what `change` does to the mailbox's own size.
+    fn amend<R>(&mut self, session: SessionId, change: impl FnOnce(&mut Mailbox) -> R) -> R {
+        let mailbox = self.mailbox_mut(session);
+        let (before, outcome, after) = (mailbox.bytes(), change(mailbox), mailbox.bytes());
+        self.totals.bytes = self.totals.bytes + after - before;
+        outcome
     }
 
     fn mailbox_mut(&mut self, session: SessionId) -> &mut Mailbox {
@@ -471,6 +510,7 @@ impl Mailboxes {
         let is_alike = self.is_empty() || self.imported_in == part.history;
         self.imported_in = if is_alike { part.history } else { 0 };
         self.last_change = self.last_change.max(part.last_change);
+        self.marks.add(&part.marks);
         for (&session, mailbox) in &part.mailboxes {
             if self.of(session).is_none() {
                 let ours = self.mailbox_mut(session);
@@ -482,6 +522,13 @@ impl Mailboxes {
                     }
                 }
             }
+        }
+    }
+
+    fn part_with_marks(&self) -> Part {
+        Part {
+            marks: self.marks.clone(),
+            ..Part::default()
         }
     }
 
@@ -501,7 +548,7 @@ impl Mailboxes {
 
     /// The mailboxes of as many of `sessions` as fit a page of a split, and those sessions. The log is in `history`.
     pub fn part_for<'a>(&self, sessions: &'a [SessionId], history: u64) -> (Part, &'a [SessionId]) {
-        let (mut part, mut bytes) = (Part::default(), 0);
+        let (mut part, mut bytes) = (self.part_with_marks(), 0);
         let fits = |session: &&SessionId| {
             let had_room = bytes < PAGE_BYTES;
             if had_room {
@@ -517,7 +564,7 @@ impl Mailboxes {
     }
 
     pub fn within(&self, bucket: Bucket) -> Self {
-        let mut part = Part::default();
+        let mut part = self.part_with_marks();
         let sessions = self.sessions_from(SessionId(0));
         (sessions.filter(|it| bucket.contains(*it))).for_each(|it| _ = self.copy_to(&mut part, it));
         part.into()
@@ -526,7 +573,7 @@ impl Mailboxes {
 
 impl Part {
     pub fn is_empty(&self) -> bool {
-        self.mailboxes.is_empty()
+        self.mailboxes.is_empty() && self.marks == Marks::default()
     }
 }
 

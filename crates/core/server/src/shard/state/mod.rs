@@ -17,6 +17,7 @@ mod layers;
 pub mod ledger;
 mod losses;
 pub mod mail;
+pub mod mail_marks;
 pub mod memtable;
 mod merge;
 mod names_encoding;

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use api::commands::{CommandStatus, Cursor};
 use authority::{AtomicFile, Paths};
 
@@ -39,6 +39,11 @@ pub struct Feed {
     // It gives results as they are saved. Off by default, since the command then never ends.
     #[arg(long, short)]
     follow: bool,
+    /// Go on past results that were forgotten before they were read, and say so, instead of failing
+    // It lets a reader that fell behind go on. Off by default, since the feed then has a gap. Turn it on once you have
+    // accepted that loss. See journal/bug-908-the-feed-of-commands-skipped-results.md.
+    #[arg(long)]
+    skip_lost: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -65,9 +70,20 @@ impl Feed {
             group.watch_members();
         }
         loop {
-            read_to_the_end(&mut group, &mut cursors, |page, cursors| {
-                delivery.write(&as_lines(page))?;
+            read_to_the_end(&mut group, &mut cursors, |page, cursors, has_missed| {
+                if has_missed {
+                    let missed = "some results were forgotten before this reader got them";
+                    ensure!(
+                        self.skip_lost,
+                        "{missed}; to go on without them, give --skip-lost"
+                    );
+                    eprintln!("warning: {missed}");
+                }
+                if !page.is_empty() {
+                    delivery.write(&as_lines(page))?;
+                }
                 match &self.cursors {
+                    Some(file) if page.is_empty() && delivery.can_confirm() => save(file, cursors),
                     Some(file) if !page.is_empty() && delivery.confirm()? => save(file, cursors),
                     None if !page.is_empty() => delivery.confirm().map(drop),
                     _ => Ok(()),
@@ -81,11 +97,12 @@ impl Feed {
     }
 }
 
-/// Shows `take` each page, with the cursors as they are after it. It outlasts any outage.
+/// Shows `take` each page, with the cursors as they are after it, and whether results were forgotten since the last
+/// reading. It outlasts any outage.
 pub fn read_to_the_end(
     group: &mut Group,
     cursors: &mut BTreeSet<Cursor>,
-    mut take: impl FnMut(&[CommandStatus], &BTreeSet<Cursor>) -> anyhow::Result<()>,
+    mut take: impl FnMut(&[CommandStatus], &BTreeSet<Cursor>, bool) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let known = BTreeSet::from_iter(cursors.iter().map(|it| it.shard.prefix()));
     let roots = group.insist(|server| server.command_feed(None))?.next;
@@ -99,8 +116,13 @@ pub fn read_to_the_end(
             cursors.remove(&cursor);
             cursors.extend(&next);
             unread.extend(next);
-            take(&page.commands, cursors)?;
+            let has_missed = page.results_missed && known.contains(&cursor.shard.prefix());
+            take(&page.commands, cursors, has_missed)?;
         }
+    }
+    // A new root may have had nothing to give, and the next reading must still know that it is not the first.
+    if cursors.iter().any(|it| !known.contains(&it.shard.prefix())) {
+        take(&[], cursors, false)?;
     }
     Ok(())
 }

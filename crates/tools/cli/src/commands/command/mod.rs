@@ -159,7 +159,7 @@ impl Selection {
 
 fn held_in(group: &mut Group) -> anyhow::Result<BTreeMap<Option<CommandId>, Vec<SessionId>>> {
     let mut states = BTreeMap::new();
-    feed::read_to_the_end(group, &mut Default::default(), |page, _| {
+    feed::read_to_the_end(group, &mut Default::default(), |page, _, _| {
         states.extend(page.iter().map(|it| ((it.id, it.session), it.state)));
         Ok(())
     })?;

@@ -99,7 +99,12 @@ impl Send {
             eprintln!("sending {id} to {}", text::count(sessions.len(), "vehicle"));
         }
         let mut tally = Tally::new(list, self.json && !self.wait);
-        let queued = self.queue(command, &sessions, &signer, &group, &mut tally);
+        // One call ends by itself, and so needs no handler.
+        let stop = match tally.list.is_from_a_file {
+            true => stop_on_signals()?,
+            false => Default::default(),
+        };
+        let queued = self.queue(command, &sessions, &signer, &group, &mut tally, &stop);
         let failures = tally.failures(|_| false);
         if queued.is_err() || !failures.is_empty() || !self.wait {
             tally.print();
@@ -116,6 +121,11 @@ impl Send {
             );
             return Ok(());
         }
+        // With the flag set, any signal ends the process, even in an outage.
+        ensure!(
+            !stop.swap(true, Relaxed),
+            "it was interrupted, but {id} is queued"
+        );
         eprintln!("queued {id}, and waiting");
         wait_for(id, sessions, &mut group, Tally::new(tally.list, self.json))
     }
@@ -145,16 +155,12 @@ impl Send {
         signer: &Signer,
         group: &Group,
         tally: &mut Tally,
+        stop: &AtomicBool,
     ) -> anyhow::Result<()> {
         let size = (self.rate).map_or(usize::MAX, |it| it.get().div_ceil(CALLS_A_SECOND) as usize);
         let calls = Vec::from_iter(sessions.chunks(size.min(MAX_VEHICLES_IN_A_CALL)));
         let gap = (self.rate).map(|it| Duration::from_secs(calls[0].len() as u64) / it.get());
         let is_a_list = tally.list.is_from_a_file;
-        // One call ends by itself, and so needs no handler.
-        let stop = match is_a_list {
-            true => stop_on_signals()?,
-            false => Default::default(),
-        };
         let call = |group: &mut Group, sessions| {
             // Each is dated as it goes, or a slow list's last would seem older than commands that had come meanwhile.
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
@@ -179,7 +185,7 @@ impl Send {
             for nth in 0..callers {
                 let (mut group, answers) = (group.clone(), answers.clone());
                 (0..nth).for_each(|_| group.move_on());
-                let (calls, call, next, stop) = (&calls, &call, &next, &*stop);
+                let (calls, call, next) = (&calls, &call, &next);
                 let gap = gap.unwrap_or_default();
                 scope.spawn(move || {
                     let mut due = Instant::now() + gap * nth as u32;
@@ -193,7 +199,7 @@ impl Send {
                 });
             }
             drop(answers);
-            gather(answered, calls.len(), &stop, tally)
+            gather(answered, calls.len(), stop, tally)
         })
     }
 }
@@ -242,7 +248,11 @@ fn wait_for(
         pause = PROGRESS_EVERY.min(pause * 3 / 2);
         for chunk in std::mem::take(&mut pending).chunks(MAX_VEHICLES_IN_A_CALL) {
             let mut answer = group.insist(|it| it.act_on_command(Action::Look, Some(id), chunk))?;
-            let unfinished = answer.commands.extract_if(.., |it| it.state.is_pending());
+            // One that the vehicle has stored stays `received` for as long as the vehicle is away.
+            let now = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            let unfinished = answer.commands.extract_if(.., |it| {
+                it.state.is_pending() && (it.state != State::Received || now < it.expires_ms.0)
+            });
             pending.extend(unfinished.map(|it| it.session));
             tally.add(answer)?;
         }

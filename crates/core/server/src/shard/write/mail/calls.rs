@@ -19,6 +19,8 @@ use crate::{
 
 /// Of the feed. With the longest results, that is about 200 kB.
 const CHANGES_A_PAGE: usize = 500;
+/// So that a rollout which has filled the shard can still be barred for 140,000 vehicles that it has not reached.
+const BYTES_FOR_CANCELS: u64 = 8 << 20;
 
 /// Which of a mailbox's letters a call concerns.
 #[derive(Clone, Copy)]
@@ -78,10 +80,9 @@ impl Leader {
         if self.draft.is_empty() {
             self.command(Command::NoOp, view);
         }
-        let next = Vec::new();
         Some(Reply::Answer(Ok(crate::Answer::Mail(Answer {
             outcomes,
-            next,
+            ..Answer::default()
         }))))
     }
 
@@ -140,8 +141,28 @@ impl Leader {
             id: Some(heading.id),
             only_from: Some(&heading.sender.name),
         };
-        let outcome = |(session, refused)| self.outcome(session, wanted, refused);
+        let outcome = |(session, refused): (_, Option<Refused>)| {
+            let too_old = || {
+                self.was_overtaken(session, heading.id)
+                    .then_some(Refused::TooOld)
+            };
+            self.outcome(session, wanted, refused.or_else(too_old))
+        };
         Some(refusals.into_iter().map(outcome).collect())
+    }
+
+    /// Whether it is a setting that was replaced by one which the mailbox had taken before it.
+    fn was_overtaken(&self, session: SessionId, id: CommandId) -> bool {
+        let letters = self.mail.boxes.letters(session);
+        let mut from_it = letters.rev().skip_while(|(_, it)| it.heading.id != id);
+        from_it
+            .next()
+            .is_some_and(|(letter, Batch { heading, .. })| {
+                letter.progress.state == State::Replaced
+                    && from_it.any(|(_, it)| {
+                        it.heading.setting == heading.setting && it.heading.issued > heading.issued
+                    })
+            })
     }
 
     fn admit_letter(
@@ -154,8 +175,11 @@ impl Leader {
         let stays = |(letter, batch): &(&Letter, &Batch)| {
             letter.is_pending() && !is_replaceable(letter, batch, &heading.setting)
         };
+        let first_issued = self.mail.boxes.marks.first_issued(heading.id, view.date);
+        let issued = first_issued.map_or(heading.issued, |it| it.min(heading.issued));
         let may_have_had_it = |it: &Mailbox| {
-            heading.issued <= it.forgotten.0 || it.spent.iter().any(|it| it.0 == heading.id)
+            issued <= it.forgotten.0
+                || (it.spent.iter()).any(|it| it.0 == heading.id && view.date < it.1)
         };
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
             let is_same = it.heading.fingerprint == heading.fingerprint
@@ -209,12 +233,23 @@ impl Leader {
         let letters =
             Vec::from_iter(letters.map(|(it, _)| (it.batch, it.progress.may_have_arrived)));
         let known = self.session(session, view);
+        let is_unknown = letters.is_empty() && wanted.id.is_some();
         let refused = match action {
             _ if !known.is_a_vehicles() => Some(Refused::UnknownVehicle),
-            _ if letters.is_empty() && wanted.id.is_some() => Some(Refused::NoSuchCommand),
+            Action::Cancel | Action::Abandon
+                if is_unknown && self.mail.boxes.totals().bytes > MAX_BYTES + BYTES_FOR_CANCELS =>
+            {
+                Some(Refused::NoRoom)
+            }
+            _ if is_unknown => Some(Refused::NoSuchCommand),
             Action::Cancel if letters.iter().any(|it| it.1) => Some(Refused::MayHaveArrived),
             _ => None,
         };
+        if let (Some(Refused::NoSuchCommand), Action::Cancel | Action::Abandon, Some(id)) =
+            (refused, action, wanted.id)
+        {
+            self.bar_id(session, id, view);
+        }
         for &(batch, may_have_arrived) in &letters {
             let step = match action {
                 Action::Look => break,
@@ -249,8 +284,10 @@ impl Leader {
     fn follow(&mut self, mut cursor: Cursor, wanted: Wanted<'_>) -> Answer {
         if let Some(children) = self.stage.children() {
             let next = children.map(|shard| Cursor { shard, ..cursor }).into();
-            let outcomes = Vec::new();
-            return Answer { outcomes, next };
+            return Answer {
+                next,
+                ..Answer::default()
+            };
         }
         let (boxes, limit) = (&self.mail.boxes, &mut self.mail.feed_limit);
         let feed = self.mail.feed.get_or_insert_with(|| {
@@ -260,6 +297,8 @@ impl Leader {
             *limit = 4 * (feed.len() + CHANGES_A_PAGE);
             feed
         });
+        let forgotten = boxes.marks.last_result(wanted.only_from);
+        let results_missed = cursor.after < forgotten;
         let unread = &feed[feed.partition_point(|it| it.0 <= cursor.after)..];
         let mut outcomes = Vec::new();
         for &(number, session) in unread.iter().take(8 * CHANGES_A_PAGE) {
@@ -274,8 +313,15 @@ impl Leader {
                 break;
             }
         }
+        if unread.last().is_none_or(|it| it.0 == cursor.after) {
+            cursor.after = cursor.after.max(forgotten);
+        }
         let next = vec![cursor];
-        Answer { outcomes, next }
+        Answer {
+            outcomes,
+            next,
+            results_missed,
+        }
     }
 }
 

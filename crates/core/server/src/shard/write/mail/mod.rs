@@ -6,8 +6,9 @@
 mod calls;
 mod delivery;
 mod erasure;
+mod forgetting;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use directory::{Credential, Directory, Identity, Signed};
 use keys::{GroupTime, WallTime};
@@ -27,11 +28,6 @@ use crate::{
 /// All of them are in each checkpoint, and a peer takes none whose state is over 48 MiB. It is room for a pending
 /// command to each of 120,000 vehicles, or for a full mailbox of short ones for each of 5,000.
 const MAX_BYTES: u64 = 32 << 20;
-/// A mailbox remembers this many of the letters that ended last, for this long and until they expire.
-const ENDED_KEPT: usize = 32;
-const ENDED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-/// Or only for this long, in a shard whose mailboxes take over half of [`MAX_BYTES`].
-const ENDED_KEPT_AT_LEAST: Duration = Duration::from_secs(3600);
 /// Each tick looks at this many mailboxes, in about 30 µs. Any that is used is looked at then too.
 const SWEPT_A_TICK: usize = 128;
 
@@ -119,7 +115,7 @@ impl Leader {
         let mut letters = self.mail.boxes.letters(session);
         let is_a_change = letters.any(|(it, _)| it.batch == batch && it.after(&step).is_some());
         drop(letters);
-        if is_a_change || matches!(step, Step::Forget) {
+        if is_a_change {
             self.change_mail(Change::Step(session, batch, step), view);
         }
     }
@@ -167,31 +163,15 @@ impl Leader {
         if mailbox.letters.is_empty() && mailbox.forgotten.1 <= view.date {
             return self.change_mail(Change::Drop(session), view);
         }
-        let is_short_of_room = boxes.totals().bytes > MAX_BYTES / 2;
-        // By when they ended, since one that waited for a parked vehicle ends long after those behind it.
-        let ended = mailbox.letters.iter().filter(|it| !it.is_pending());
-        let has_too_many = ended.clone().count() > ENDED_KEPT;
-        let ended_after = |change| ended.clone().filter(|it| it.change > change).count();
         let mut steps = Vec::new();
-        for (letter, batch) in boxes.letters(session) {
-            let has_expired = batch.heading.expires <= view.date;
-            let is_older_than = |age| letter.changed_at() + age < view.time;
-            let step = match letter.is_pending() {
-                true if has_expired => Step::End(State::Expired),
-                true if let Standing::Ended = standing(&batch.heading.sender, cx.directory()) => {
-                    Step::End(State::Revoked)
-                }
-                false
-                    if has_too_many && ended_after(letter.change) >= ENDED_KEPT
-                        || has_expired && is_older_than(ENDED_KEPT_FOR)
-                        || is_short_of_room && is_older_than(ENDED_KEPT_AT_LEAST) =>
-                {
-                    Step::Forget
-                }
-                _ => continue,
-            };
-            steps.push((letter.batch, step));
+        for (letter, batch) in boxes.letters(session).filter(|it| it.0.is_pending()) {
+            if batch.heading.expires <= view.date {
+                steps.push((letter.batch, Step::End(State::Expired)));
+            } else if let Standing::Ended = standing(&batch.heading.sender, cx.directory()) {
+                steps.push((letter.batch, Step::End(State::Revoked)));
+            }
         }
+        self.forget_old_letters(session, view);
         for (batch, step) in steps {
             self.take_step(session, batch, step, view);
         }

@@ -1,0 +1,126 @@
+//! Which ended letters a mailbox forgets, and what marks they leave.
+
+use std::time::Duration;
+
+use directory::GroupVersion;
+use keys::WallTime;
+use types::mail::{MAX_CLOCK_LEAD, MAX_LIFE, State};
+use wire::{CommandId, SessionId};
+
+use super::{Leader, LeaderView, MAX_BYTES};
+use crate::shard::state::{
+    mail::{Batch, Change, Letter, Step},
+    mail_marks::{Marks, Rollout},
+};
+
+/// A mailbox remembers this many of the letters that ended last, for this long and until they expire. Those that
+/// are done, the others that were offered, and the rest are counted apart, so that no kind pushes out another.
+const ENDED_KEPT: usize = 32;
+const ENDED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Or only for this long, in a shard whose mailboxes take over half of [`MAX_BYTES`].
+const ENDED_KEPT_AT_LEAST: Duration = Duration::from_secs(3600);
+/// Beyond this, a rollout's replaced setting is remembered once for the shard. That is less exact: it is then
+/// refused for any vehicle that has forgotten a later command.
+const SHARE_IDS_FROM_BYTES: u64 = MAX_BYTES / 8;
+
+fn later(date: WallTime, by: Duration) -> WallTime {
+    WallTime(date.0.saturating_add(by.as_millis() as u64))
+}
+
+impl Leader {
+    pub(super) fn forget_old_letters(&mut self, session: SessionId, view: &LeaderView<'_>) {
+        let mut changes = Vec::new();
+        for (letter, batch) in self.mail.boxes.letters(session) {
+            if !letter.is_pending() && self.is_old(session, letter, batch, view) {
+                changes.push(Change::Step(session, letter.batch, Step::Forget));
+                if self.ledger.version >= GroupVersion::V3 {
+                    changes.extend(self.marks_for(session, letter, batch, view));
+                }
+            }
+        }
+        (changes.into_iter()).for_each(|it| self.change_mail(it, view));
+    }
+
+    /// For a cancel that has found nothing, since its command may still be on its way.
+    pub(super) fn bar_id(&mut self, session: SessionId, id: CommandId, view: &LeaderView<'_>) {
+        if self.ledger.version >= GroupVersion::V3 {
+            let until = later(view.date, MAX_LIFE + MAX_CLOCK_LEAD);
+            self.change_mail(Change::Spend(session, id, until), view);
+        }
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.mail.boxes.totals().bytes > MAX_BYTES / 2
+    }
+
+    fn is_old(
+        &self,
+        session: SessionId,
+        letter: &Letter,
+        batch: &Batch,
+        view: &LeaderView<'_>,
+    ) -> bool {
+        let all = (self.mail.boxes.of(session)).map_or(&[][..], |it| &it.letters);
+        let kind = |it: &Letter| {
+            (
+                it.progress.state == State::Done,
+                it.progress.may_have_arrived,
+            )
+        };
+        // By when they ended, since one that waited for a parked vehicle ends long after those behind it.
+        let ended_later = (all.iter())
+            .filter(|it| !it.is_pending() && kind(it) == kind(letter) && it.change > letter.change);
+        if all.len() > ENDED_KEPT && ended_later.count() >= ENDED_KEPT {
+            return true;
+        }
+        let is_older_than = |age| letter.changed_at() + age < view.time;
+        let is_due = batch.heading.expires <= view.date && is_older_than(ENDED_KEPT_FOR);
+        let must_make_room = self.is_short_of_room() && is_older_than(ENDED_KEPT_AT_LEAST);
+        // A vehicle works on one at a time, so its word on a later one ends the wait.
+        let may_get_a_result = || {
+            !(all.iter()).any(|it| it.batch > letter.batch && it.progress.handled.is_some())
+                && !self.session(session, view).revoked
+        };
+        match letter.progress.state {
+            State::Received => (is_due || must_make_room) && !may_get_a_result(),
+            State::Abandoned => must_make_room || is_due && !may_get_a_result(),
+            _ => is_due || must_make_room,
+        }
+    }
+
+    /// [`Step::Forget`] itself spends only the id of a letter that was not done, and only until it expires.
+    fn marks_for(
+        &self,
+        session: SessionId,
+        letter: &Letter,
+        batch: &Batch,
+        view: &LeaderView<'_>,
+    ) -> Vec<Change> {
+        let (boxes, heading, progress) = (&self.mail.boxes, &batch.heading, &letter.progress);
+        let spend = |until| Change::Spend(session, heading.id, until);
+        if progress.state == State::Replaced {
+            let is_shared = boxes.marks.first_issued(heading.id, view.date).is_some()
+                || batch.is_for_many()
+                    && boxes.totals().bytes > SHARE_IDS_FROM_BYTES
+                    && boxes.marks.has_room_for_a_rollout(view.date);
+            let rollout = Rollout {
+                first_issued: heading.issued,
+                expires: heading.expires,
+            };
+            return match is_shared {
+                true => vec![
+                    Change::Mark(Marks::of_a_rollout(heading.id, rollout)),
+                    spend(WallTime(0)),
+                ],
+                false => Vec::new(),
+            };
+        }
+        let until = match self.is_short_of_room() && progress.state != State::Cancelled {
+            true => heading.expires,
+            false => heading.expires.max(later(progress.changed, ENDED_KEPT_FOR)),
+        };
+        let result = (progress.result.as_ref())
+            .map(|_| Change::Mark(Marks::of_a_result(&heading.sender.name, letter.change)));
+        [spend(until)].into_iter().chain(result).collect()
+    }
+}
