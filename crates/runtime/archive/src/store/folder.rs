@@ -16,12 +16,18 @@ use std::{
 };
 
 use async_trait::async_trait;
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
+use futures_util::{
+    StreamExt, TryFutureExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
     local::LocalFileSystem, path::Path as Key, prefix::PrefixStore,
 };
+
+/// A listing looks at this many files in each step, and each step has its own timeout.
+const FILES_PER_STEP: usize = 1024;
 
 /// For some folders at the top of the store, the mark without which nothing is done there.
 pub(super) type RequiredMarks = Arc<Mutex<BTreeMap<String, String>>>;
@@ -109,6 +115,24 @@ impl Folder {
 }
 
 impl Opened {
+    /// Leaves out those that have been deleted.
+    fn describe(&self, keys: Vec<Key>) -> io::Result<Vec<ObjectMeta>> {
+        let mut objects = Vec::new();
+        for location in keys {
+            let found = super::unless_gone(self.path.join(location.as_ref()).metadata())?;
+            if let Some(file) = found.filter(|it| it.is_file()) {
+                objects.push(ObjectMeta {
+                    location,
+                    last_modified: file.modified()?.into(),
+                    size: file.len(),
+                    e_tag: None,
+                    version: None,
+                });
+            }
+        }
+        Ok(objects)
+    }
+
     fn files(&self) -> Result<Files> {
         let files = LocalFileSystem::new().with_fsync(true);
         Ok(PrefixStore::new(
@@ -163,14 +187,25 @@ impl ObjectStore for Folder {
         deleted.boxed()
     }
 
+    /// The library's own listing ends at the first name that is no valid key.
     fn list(&self, within: Option<&Key>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (folder, within) = (self.clone(), within.cloned().unwrap_or_default());
         let listing = async move {
             let opened = folder.open_in_background(within.clone()).await?;
-            let objects = opened.files()?.list(Some(&within));
-            Ok(objects.inspect(move |_| {
-                let _kept_open = &opened;
-            }))
+            let walk = tokio::task::spawn_blocking(move || {
+                let names = super::names_under(&opened.path.join(within.as_ref()));
+                let names = names.map_err(failure)?.into_iter();
+                let keys = names.map(|it| Key::parse(format!("{within}/{it}")));
+                Result::<_>::Ok((keys.collect::<Result<Vec<_>, _>>()?, Arc::new(opened)))
+            });
+            let (keys, opened) = walk.await??;
+            let steps = Vec::from_iter(keys.chunks(FILES_PER_STEP).map(<[_]>::to_vec));
+            let steps = stream::iter(steps).then(move |keys| {
+                let opened = opened.clone();
+                let found = tokio::task::spawn_blocking(move || opened.describe(keys));
+                async { Result::<_>::Ok(stream::iter(found.await?.map_err(failure)?).map(Ok)) }
+            });
+            Result::<_>::Ok(steps.try_flatten())
         };
         listing.try_flatten_stream().boxed()
     }
@@ -217,7 +252,7 @@ impl MultipartUpload for Begun {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, path::Path};
+    use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, path::Path};
 
     use crate::{Error, Store};
 
@@ -266,6 +301,30 @@ mod tests {
         begun.finish().unwrap();
         assert!(away.join(NEW).exists());
         assert_eq!(fs::read_dir(&lake).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn names_that_are_no_keys_hide_no_object() {
+        let root = tempfile::tempdir().unwrap();
+        let lake = root.path().join("lake");
+        let (store, folder) = (store_in(&lake), lake.join(FOLDER));
+        let mut ours = Vec::from_iter((0..super::FILES_PER_STEP).map(|it| format!("{it:04}")));
+        ours.extend(["inner/new".into(), "old".into()]);
+        fs::create_dir(folder.join("inner")).unwrap();
+        for name in &ours {
+            for ending in [&b"\xe9"[..], b"", b"\r", b"#1"] {
+                let name = [name.as_bytes(), ending].concat();
+                fs::write(folder.join(OsStr::from_bytes(&name)), b"reports").unwrap();
+            }
+        }
+
+        let listed = store.list(FOLDER).unwrap();
+
+        assert!(listed.iter().all(|it| it.bytes == 7));
+        let mut names = Vec::from_iter(listed.into_iter().map(|it| it.name));
+        names.sort();
+        assert_eq!(names, ours);
+        assert_eq!(store.list("").unwrap().len(), ours.len() + 1);
     }
 
     #[test]

@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future};
+use futures_util::{FutureExt, TryStreamExt};
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
@@ -393,15 +393,8 @@ impl Store {
     }
 
     pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
-        // Outside a runtime, the library would walk a folder on the caller's thread, where no timeout can end it.
-        let store = self.objects()?;
-        let entered = self.runtime().map(runtime::Runtime::enter);
-        let (objects, mut listed) = (store.list(Some(&folder.into())), Vec::new());
-        drop(entered);
-        // A file whose name is no valid key is not ours, and must not hide those that are.
-        let mut objects = objects.filter(|it| {
-            future::ready(!matches!(it, Err(object_store::Error::InvalidPath { .. })))
-        });
+        let (mut objects, mut listed) = (self.objects()?.list(Some(&folder.into())), Vec::new());
+        // No error may be passed over: the stream ends at its first, so the rest would seem absent.
         while let Some(object) = self.wait_for(TRANSFER_TIMEOUT, objects.try_next())? {
             let name = object
                 .location
@@ -725,7 +718,11 @@ fn names_under(folder: &Path) -> io::Result<Vec<String>> {
     let entries = Vec::from_iter(unless_gone(fs::read_dir(folder))?.into_iter().flatten());
     for entry in entries {
         let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
+        // A name that is no valid key is not ours.
+        let name = entry.file_name().into_string().ok();
+        let Some(name) = name.filter(|it| Key::parse(it).is_ok()) else {
+            continue;
+        };
         let kind = unless_gone(entry.file_type())?;
         if kind.is_some_and(|it| it.is_dir() || it.is_symlink() && entry.path().is_dir()) {
             let within = names_under(&entry.path())?;
