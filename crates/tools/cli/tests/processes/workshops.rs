@@ -195,6 +195,26 @@ fn what_a_stolen_workshop_did_is_undone_and_a_restore_forgets_none_of_it() {
 }
 
 #[test]
+fn undoing_an_earlier_replacement_keeps_the_present_key() {
+    let group = Group::new();
+    group.enroll("van");
+    let [leeds, york] = ["leeds", "york"].map(|it| open_workshop(&group, it, 9));
+    let [first, undone, mut present] = [&york, &leeds, &york].map(|it| fit(&group, it, "van"));
+
+    group.run("replacements --workshop leeds --undo --yes");
+
+    let states = [
+        "leeds van undone",
+        "york van current",
+        "york van superseded",
+    ];
+    assert_eq!(record(&group), states);
+    present.report(group.router());
+    assert_is_refused(&group, first);
+    assert_is_refused(&group, undone);
+}
+
+#[test]
 fn a_return_to_old_disks_undoes_neither_a_workshops_revocation_nor_its_record() {
     let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
     let van = group.enroll("van");
