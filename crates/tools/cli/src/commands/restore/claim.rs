@@ -64,15 +64,25 @@ fn claim_each(
                 credentials: None,
             };
             let rivals = rivals_in(&source, paths.dir(), ours)?;
-            claimed.push((source, rivals.clone()));
+            claimed.push((source, rivals.keys().copied().collect()));
             anyhow::Ok(Some(rivals))
         };
-        match look() {
+        let found = look();
+        // A group heeds no note from a root that it has replaced, since a thief may have that key.
+        let mut rivals = found.iter().flatten().flatten();
+        if let Some((id, _)) = rivals.find(|it| it.1.root_number() > ours.signed.root_number()) {
+            bail!(
+                "{url} shows that group {id:016x} has run, and has replaced its root, so this folder's key cannot stop it \
+                 from serving. Nothing was bootstrapped. Keep that group, or restore it if it is lost. To abandon it, stop \
+                 its servers for good, move group-{id:016x}/ out of the store, and run this again"
+            );
+        }
+        match found {
             Ok(Some(rivals)) if rivals.is_empty() => {}
             Ok(Some(rivals)) => consent.ask(&format!(
                 "{url} shows that another restore has run, as group {}. This one would lack its reports and revocations, and \
                  would stop it from serving. Go on only if you have abandoned that group.",
-                text::list(rivals.iter().map(|it| format!("{it:016x}")))
+                text::list(rivals.keys().map(|it| format!("{it:016x}")))
             ))?,
             Ok(None) => bail!(
                 "{url} shows that this group has run before, so this folder is a copy from before its bootstrap. Nothing was \

@@ -65,8 +65,12 @@ fn groups_run_in(root: &OldAuthority, source: &Source) -> anyhow::Result<BTreeMa
     Ok(groups)
 }
 
-/// The groups of the root in `dir` that have run in a store, but for those that `ours` comes after.
-pub(super) fn rivals_in(source: &Source, dir: &Path, ours: &Directory) -> anyhow::Result<Vec<u64>> {
+/// The groups of the root in `dir` that have run in a store, but for those that `ours` comes after. Each has its key.
+pub(super) fn rivals_in(
+    source: &Source,
+    dir: &Path,
+    ours: &Directory,
+) -> anyhow::Result<BTreeMap<u64, KeyId>> {
     let root = OldAuthority::open(dir)?;
     let (mut replaced, mut others) = (Vec::new(), Vec::new());
     for (id, key) in groups_run_in(&root, source)? {
@@ -74,11 +78,11 @@ pub(super) fn rivals_in(source: &Source, dir: &Path, ours: &Directory) -> anyhow
         if is_noted && key.rank() < ours.signed.key_id().rank() {
             replaced.push(key.rank());
         } else if id != ours.group {
-            others.push((id, key.rank()));
+            others.push((id, key));
         }
     }
     // Release 0.1.0 left no note in the groups that it replaced.
     let first = replaced.into_iter().min();
-    others.retain(|it| Some(it.1) > first);
-    Ok(others.into_iter().map(|it| it.0).collect())
+    others.retain(|it| Some(it.1.rank()) > first);
+    Ok(others.into_iter().collect())
 }
