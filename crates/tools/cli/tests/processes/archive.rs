@@ -427,15 +427,7 @@ fn a_store_that_is_not_shared_or_lacks_history_is_refused_and_a_copy_is_accepted
     assert_eq!(archive(&group)["paused"], false);
 
     assert_mentions(&group.run("archive pause"), &["paused"]);
-    assert!(
-        Command::new("cp")
-            .arg("-r")
-            .arg(group.path("first/."))
-            .arg(group.path("second"))
-            .status()
-            .unwrap()
-            .success()
-    );
+    group.copy_live_store("first", "second");
     group.run("archive set second");
     fs::remove_dir_all(group.path("first")).unwrap();
     send(&group, &mut saved, 10);

@@ -316,7 +316,7 @@ fn erase_now_fails_until_a_store_that_was_left_is_declared_wiped() {
         format!("group-{:016x}", seen.group),
     );
     group.run("archive pause");
-    group.copy("lake", "pond");
+    group.copy_live_store("lake", "pond");
     group.run("archive set pond");
     group.stop();
     group.resume("");

@@ -106,10 +106,19 @@ impl Group {
     }
 
     pub fn copy(&self, from: &str, to: &str) {
+        assert!(self.try_to_copy(from, to));
+    }
+
+    /// Running servers replace their backups, even just after a pause, so a file may go before it is copied.
+    pub fn copy_live_store(&self, from: &str, to: &str) {
+        wait_until("a whole copy of the store", || self.try_to_copy(from, to));
+    }
+
+    fn try_to_copy(&self, from: &str, to: &str) -> bool {
         fs::remove_dir_all(self.path(to)).ok();
         let paths = [self.path(from), self.path(to)];
         let copied = Command::new("cp").arg("-a").args(paths).status();
-        assert!(copied.unwrap().success());
+        copied.unwrap().success()
     }
 
     /// Stops the group, changes every server's configuration, and starts it again under some load.
