@@ -1,9 +1,7 @@
 """Two vans of one shard raise alarms. A reader that is limited to one must be told of that one's, and not the other's."""
 
 import json
-import socket
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(1, "examples/python")
@@ -14,6 +12,7 @@ from wire import Position
 from enrolment import enroll
 from group import Group, verdict
 from https import call
+from one_vehicle import drive
 from restore_rig import wait_for
 
 group = Group([2, 2, 1]).found()
@@ -26,18 +25,7 @@ for van in theirs, ours:
     vehicle = Vehicle(
         Credentials.from_json(van["credentials"]), [b"a report"], Position().after(*[b"lost"] * 5)
     )
-    link, ends = socket.socket(type=socket.SOCK_DGRAM), time.monotonic() + 60
-    link.connect((f"{group.net}.1", 27100))
-    link.settimeout(0.1)
-    while vehicle.held:
-        assert time.monotonic() < ends, "the vehicle got no answer"
-        while datagram := vehicle.poll(time.monotonic()):
-            link.send(datagram)
-        try:
-            if reply := vehicle.receive(link.recv(2048), time.monotonic()):
-                link.send(reply)
-        except TimeoutError:
-            pass
+    drive(group, vehicle, lambda it=vehicle: not it.held)
 
 
 def get(path):

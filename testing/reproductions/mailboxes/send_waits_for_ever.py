@@ -1,16 +1,26 @@
 """`command send --wait` must heed a signal, and must end at the expiry of a command that its van has only stored."""
 
+import json
 import subprocess as sp
+import sys
 from pathlib import Path
 
+sys.path.insert(1, "examples/python")
+from handshake import Credentials
+from inbox import Inbox
+from vehicle import Vehicle
+
 from group import TIMED_OUT, Group, verdict
+from one_vehicle import drive
 
 group = Group([2, 2, 1]).found()
 group.must("credential", "issue", "sender", "dispatch")
 group.must("enroll", "van")
 brief = "command", "send", "van", "--key", "brief", "--payload", "read", "--expires", "20s"
 group.must(*brief)
-group.run("receive", "van", "--to", group.addresses(1)[0], "--exec", "sleep 3; false")
+credentials = json.load(open(f"{group.dir}/vehicles/van/credentials.json"))
+van = Vehicle(Credentials.from_json(credentials), inbox=Inbox(is_waiting=True))
+drive(group, van, lambda: van.inbox.command and not van.inbox.request())
 waited = group.run(*brief, "--wait", timeout=90)
 print(waited)
 
