@@ -17,3 +17,6 @@ the servers' own connection, and of the table's keeper. A bucket has no such han
 **Cost.** Three system calls and a task for each request to a folder, and one listing for each backup. Without `/proc`, the mark is only looked for just beforehand.
 
 **Tests.** `a_bare_mount_point_takes_no_write_and_shows_nothing_to_be_absent`, and `testing/reproductions/sources/backup_that_reaches_another_store.py`.
+
+The extra request made backups slower, and the rest after each is nine times as long as it took. So an erasure took over 10 s to reach a backup.
+At first a test was given 20 s, which hid that. Now an erasure cuts the rest short, and the test has 10 s again.

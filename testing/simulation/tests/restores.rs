@@ -307,7 +307,7 @@ fn an_erasure_that_only_a_childs_backup_has_holds_in_its_parent_too() {
     let stale = world.backups().remove(&parent).unwrap();
     world.erase(0);
     let session = world.session_of(0);
-    world.run_until(seconds(20), |world| {
+    world.run_until(seconds(10), |world| {
         let backup = world.backups().remove(&world.shard_of(0)).unwrap();
         let is_backed_up = backup.manifest().unwrap().erasures.below(session) == erased;
         (!is_backed_up).then(|| "the child's backup lacks the erasure".into())
