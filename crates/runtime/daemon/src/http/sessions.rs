@@ -1,7 +1,5 @@
 //! The calls that find, register, revoke or erase a vehicle, or give it a new key.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use api::{
     Erase, Identity, PublicDirectory, RegisterQuery, Registration, ReplaceKeyQuery, RevokeQuery,
     Vehicle,
@@ -143,12 +141,6 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         return Err(Failure::new(StatusCode::CONFLICT, why));
     }
     let mail_before = erase.commands_before_ms.unwrap_or_default();
-    let latest = host::time::date() + server::mail::MAX_CLOCK_LEAD;
-    if Duration::from_millis(mail_before.0) > latest.duration_since(UNIX_EPOCH).unwrap_or_default()
-    {
-        let why = "commands_before_ms is in the future; give one more than a command's changed_ms";
-        return Err(Failure::new(StatusCode::CONFLICT, why));
-    }
     let scope = match erase.all || below == saved {
         true => directory::ErasureScope::All,
         false => directory::ErasureScope::Numbered,

@@ -148,6 +148,10 @@ impl Restored {
                     .erase(session, below, Default::default(), WallTime(0));
                 self.state.change_mail(Change::Erase(session));
             }
+            // What an erasure of its own has left is later mail, even if a fast clock gave the erasure a later date.
+            if mail_before <= self.state.manifest.erasures.mail_before(session) {
+                continue;
+            }
             for change in self.state.mail.erasure_of(session, mail_before) {
                 self.state.change_mail(change);
             }

@@ -231,7 +231,9 @@ impl Leader {
         // Without a date of its own, a call goes by that of its first arrival, so a repeat spares later mail.
         let before = match mail_before {
             WallTime(0) if is_new => WallTime(view.date.0 + 1),
-            given => given.max(view.state.manifest.erasures.mail_before(session)),
+            given => self
+                .capped_mail_date(session, given, view)
+                .max(view.state.manifest.erasures.mail_before(session)),
         };
         let is_dated = self.ledger.version >= GroupVersion::V3;
         let has_erased_any = self.erase_mail(

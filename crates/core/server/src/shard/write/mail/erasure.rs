@@ -2,6 +2,7 @@
 
 use directory::{GroupVersion, LogId, Phase};
 use keys::WallTime;
+use types::mail::{MAX_CLOCK_LEAD, State};
 use wire::SessionId;
 
 use super::{Leader, LeaderView};
@@ -10,6 +11,23 @@ use crate::{context::Context, shard::state::Stage};
 impl Leader {
     /// Later than every letter's last change.
     pub const ALL_MAIL: WallTime = WallTime(u64::MAX);
+
+    /// An erasure keeps its date, and later ones go by it. So a date in our future, which a wrong clock may have given
+    /// to a letter, reaches no further than the last letter that has something to erase.
+    pub fn capped_mail_date(
+        &self,
+        session: SessionId,
+        given: WallTime,
+        view: &LeaderView<'_>,
+    ) -> WallTime {
+        if given.since(view.date) <= MAX_CLOCK_LEAD {
+            return given;
+        }
+        let letters = self.mail.boxes.letters(session).map(|(it, _)| &it.progress);
+        let erasable = letters.filter(|it| it.state == State::Held || it.result.is_some());
+        let last = erasable.map(|it| it.changed).max().unwrap_or_default();
+        given.min(WallTime(last.0.saturating_add(1)))
+    }
 
     /// Destroys the results and held letters that last changed `before` that date. Returns whether there were any.
     pub fn erase_mail(
