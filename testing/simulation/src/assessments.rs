@@ -10,7 +10,9 @@ use std::{
 };
 
 use directory::{LogId, Phase, REPLICAS, SPARE_REPLICAS, ServerId};
-use health::{Assessment, Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing};
+use health::{
+    Assessment, Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing, Subject,
+};
 use rand::{Rng, seq::IteratorRandom};
 use server::{GroupStatus, Request, Rollback, Start};
 use wire::{SessionId, ShardId};
@@ -33,6 +35,8 @@ pub(crate) struct Assessments {
     damaged_in: BTreeMap<ServerId, u32>,
     /// When the last look began that found the group healthy, by evidence from after every fault.
     healthy_at: Option<Duration>,
+    /// Likewise for the last that doubted nothing but moves, with the logs that were moving.
+    only_moving: Option<(Duration, BTreeSet<LogId>)>,
     last: Option<Assessment>,
     /// What `healthy` has promised, and no later fault has excused.
     acks_owed: BTreeMap<usize, AckOwed>,
@@ -124,14 +128,24 @@ impl World {
     /// An assessment that was never `healthy` would be true, and useless.
     ///
     /// Logs that must leave a zone may all have to move through one server in turn. So `limit` begins again with each.
+    /// Every other doubt must end within the first.
     pub fn run_until_called_healthy(&mut self, limit: Duration) {
         let began = self.now();
         let is_healthy = |world: &World| world.assessments.healthy_at >= Some(began);
-        let queued = |world: &World| world.directory().layout.logs_too_much_in_one_zone().len();
+        let queued = |world: &World| world.directory().layout.logs_too_much_in_one_zone();
+        let queue = BTreeSet::from_iter(queued(self));
+        self.run_until(limit, |world| {
+            let look = world.assessments.only_moving.as_ref();
+            let is_only_queued =
+                look.is_some_and(|(at, logs)| *at >= began && logs.is_subset(&queue));
+            (!is_healthy(world) && !is_only_queued)
+                .then(|| format!("status still says {:?}", world.assessments.last))
+        });
         while !is_healthy(self) {
-            let before = queued(self);
+            let before = queued(self).len();
             self.run_until(limit, |world| {
-                let has_progressed = is_healthy(world) || before > 0 && queued(world) < before;
+                let has_progressed =
+                    is_healthy(world) || before > 0 && queued(world).len() < before;
                 (!has_progressed).then(|| format!("status still says {:?}", world.assessments.last))
             });
         }
@@ -238,6 +252,15 @@ impl World {
             self.assessments.healthy_at = Some(asked_at);
             self.assessments.healthy_looks += 1;
             self.expect_service();
+        }
+        let moving = assessment.doubts.iter().map(|it| match it.subject {
+            Subject::Log(log) if it.reason == Reason::Moving => Some(log),
+            _ => None,
+        });
+        if let Some(logs) = moving.collect()
+            && is_fresh(health::age_of_assessment(status))
+        {
+            self.assessments.only_moving = Some((asked_at, logs));
         }
         self.assessments.last = Some(assessment);
     }
