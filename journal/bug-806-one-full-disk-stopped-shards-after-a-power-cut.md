@@ -13,10 +13,11 @@ Rebooted replicas wait for all five to learn that no later leader was elected, a
 - A witness has rebooted, and the log has not marked it since.
 - It is given no mark and no entries while that is enough. Elections, reads and formats are unchanged.
 
-Two drafts were unsafe:
+Three drafts were unsafe:
 
 - One took any heartbeat that was later than the entry. But the witness might then be elected without the entry, by voters that go back to old disks and ack it. We found that by reading, since the model's commits are one step.
 - One let a recovered voter be a witness. The model lost entries in four steps: witnesses and a saver's former machine made a quorum. That is now its flaw `AnyVoterMayWitness`. 400 seeds of the replication simulation had passed.
+- One took any voter that the leader counts as recovering for one that has rebooted. But after three restarts of its process, a voter's proof fails only by a log that has the first restart's mark, and an older log counts it as recovered. So a voter that shows any proof is no witness. A tester of this fix found that by reading, and no test plays that order of events.
 
 So if two others reboot and the full server does not, it is still sent all that it missed. If that does not fit, the shard waits until room is made: `known_issue_806_two_reboots_beside_a_full_disk_stop_shards`. What is left to try is to have it give up being recovered.
 

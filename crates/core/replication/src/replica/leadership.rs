@@ -45,6 +45,8 @@ pub(super) struct Leadership {
 #[derive(Default)]
 pub(super) struct Follower {
     pub testimony: Testimony,
+    /// It has shown a proof. Even if we do not accept that, a log with fewer marks may.
+    pub has_resumed: bool,
     /// As it claims, unless the log shows that it has been replaced.
     pub recovery: RecoveryState,
     /// What it counts for in a quorum: its recovery, or more if we accept its proof.
@@ -273,6 +275,7 @@ impl Replica {
         leadership.unsent_bytes.get_or_insert(0);
         let follower = leadership.followers.entry(from).or_default();
         follower.silent_ticks = 0;
+        follower.has_resumed |= header.resumed.is_some();
         // Recovery is believed only from a reply in our own term. A replica that a later leader has
         // marked recovered would lend its weight to what it told us while it was recovering.
         let gained_weight = weight > follower.weight;

@@ -71,6 +71,7 @@ impl Replica {
         let is_unmarked = |it: &Follower| {
             let incarnation = self.peers[&server].incarnation;
             it.weight == RecoveryState::Recovering
+                && !it.has_resumed
                 && self
                     .marks_for(server)
                     .all(|mark| mark.incarnation != incarnation)
