@@ -156,3 +156,20 @@ fn a_shard_whose_flushes_all_hang_is_stalled_although_it_commits() {
         .for_each(|id| world.inflict(Fault::MendDisk(id)));
     world.run_until_called_healthy(seconds(60));
 }
+
+#[test]
+fn a_server_that_is_stopping_is_no_spare_for_the_stop_of_another() {
+    let (mut world, stopping) = (healthy(), directory::ServerId(5));
+    let is_safe = |status: &_| {
+        let going = [directory::ServerId(4)].into();
+        health::objections(status, &going, health::Removal::Stop, 1).is_empty()
+    };
+    let mut status = world.status();
+    assert!(is_safe(&status));
+
+    // Its leaders count it as sound until it has gone.
+    status.seen_by = directory::ServerId(1);
+    status.servers.get_mut(&stopping).unwrap().health = server::Health::Stopping;
+
+    assert!(!is_safe(&status));
+}

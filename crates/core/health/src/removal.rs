@@ -61,7 +61,7 @@ struct Question<'a> {
 /// servers failed. For a stop, less to spare is enough where those servers count for nothing as it is.
 /// Not for a wipe, since a disk that is switched off may be all that there is to spare.
 ///
-/// Any other server that is [reserved](directory::Reservations) counts as gone already.
+/// Any other server that is [reserved](directory::Reservations) or stopping counts as gone already.
 pub fn objections(
     status: &GroupStatus,
     going: &BTreeSet<ServerId>,
@@ -99,8 +99,11 @@ pub fn objections(
 }
 
 impl Question<'_> {
-    fn is_promised_to_another(&self, server: ServerId) -> bool {
-        self.status.layout.reservations.holds(server) && !self.going.contains(&server)
+    fn is_going_anyway(&self, server: ServerId) -> bool {
+        let seen = self.status.servers.get(&server);
+        let is_stopping = seen.is_some_and(|it| it.health == Health::Stopping);
+        (is_stopping || self.status.layout.reservations.holds(server))
+            && !self.going.contains(&server)
     }
 
     /// The directory may be behind the log, or ahead of it.
@@ -166,7 +169,7 @@ impl Question<'_> {
 
     fn of_spread(&self, log: LogId, spread: &Spread, census: &Census) -> Result<(), Objection> {
         let is_heard = |server| {
-            is_current(server, census, &self.status.servers) && !self.is_promised_to_another(server)
+            is_current(server, census, &self.status.servers) && !self.is_going_anyway(server)
         };
         let leaves_enough = |counts: &dyn Fn(ServerId) -> bool| {
             let before =
@@ -212,7 +215,7 @@ impl Question<'_> {
         needed: usize,
     ) -> Result<(), Option<u8>> {
         let (going, staying): (Vec<_>, Vec<_>) = servers
-            .filter(|&server| !self.is_promised_to_another(server))
+            .filter(|&server| !self.is_going_anyway(server))
             .partition(|server| self.going.contains(server));
         let spare = |count: usize| {
             count
