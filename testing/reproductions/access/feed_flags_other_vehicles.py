@@ -41,5 +41,9 @@ def pages():
 wait_for(
     "its own flag", lambda: ours["session"] in json.dumps([it.get("perhaps_incomplete") for it in pages()])
 )
-seen = json.dumps(pages())
-verdict(theirs["session"] in seen, f"the other van is {theirs['session']}, and the reader got {seen}")
+if "caught-up" in sys.argv:
+    alarms = sum(get(f"/v1/feed/{it['next']}").get("alarms", 0) for it in pages())
+    verdict(alarms != 1, f"a reader that has caught up is told of {alarms} alarms")
+else:
+    seen = json.dumps(pages())
+    verdict(theirs["session"] in seen, f"the other van is {theirs['session']}, and the reader got {seen}")
