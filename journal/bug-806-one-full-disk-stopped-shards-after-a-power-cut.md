@@ -17,7 +17,7 @@ Three drafts were unsafe:
 
 - One took any heartbeat that was later than the entry. But the witness might then be elected without the entry, by voters that go back to old disks and ack it. We found that by reading, since the model's commits are one step.
 - One let a recovered voter be a witness. The model lost entries in four steps: witnesses and a saver's former machine made a quorum. That is now its flaw `AnyVoterMayWitness`. 400 seeds of the replication simulation had passed.
-- One took any voter that the leader counts as recovering for one that has rebooted. But after three restarts of its process, a voter's proof fails only by a log that has the first restart's mark, and an older log counts it as recovered. So a voter that shows any proof is no witness. A tester of this fix found that by reading, and no test plays that order of events.
+- One took any voter that the leader counts as recovering for one that has rebooted. But after three restarts of its process, a voter's proof fails only by a log that has the first restart's mark, and an older log counts it as recovered. So a voter that shows any proof is no witness. A tester of this fix found that by reading, and then lost 20 acknowledged reports on real processes. That is `saved/restarted_witnesses_lose_reports.py`, which is `manual` since it depends on timing.
 
 So if two others reboot and the full server does not, it is still sent all that it missed. If that does not fit, the shard waits until room is made: `known_issue_806_two_reboots_beside_a_full_disk_stop_shards`. What is left to try is to have it give up being recovered.
 

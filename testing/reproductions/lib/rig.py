@@ -92,7 +92,7 @@ def end_of_log(folder):
     return path, len(open(path, "rb").read().rstrip(b"\0")) - 2
 
 
-def behind_proxies(group):
+def behind_proxies(group, cuts_lose_what_is_sent=False):
     """Carries peers' connections. Set `group.delay = lambda from, to: seconds`, or None to cut that link."""
     import asyncio
     import threading
@@ -104,7 +104,14 @@ def behind_proxies(group):
         try:
             while (data := await reader.read(1 << 16)) and (delay := group.delay(a, b)) is not None:
                 due = max(due + 1e-6, loop.time() + delay)
-                loop.call_at(due, lambda data=data: writer.is_closing() or writer.write(data))
+                loop.call_at(
+                    due,
+                    lambda data=data: (
+                        writer.is_closing()
+                        or (cuts_lose_what_is_sent and group.delay(a, b) is None)
+                        or writer.write(data)
+                    ),
+                )
         except OSError:
             pass
         loop.call_at(due + 1e-3, writer.close)
