@@ -12,6 +12,9 @@ use server::Redirects;
 use super::failure::Unavailable;
 use crate::clock;
 
+/// How far our copy of the group's date may trail a clock that is right, since it moves only with the server's turns.
+const DATE_LAG_MS: u64 = 5000;
+
 /// `None` until the disk has been read.
 pub type LatestAccess = tokio::sync::watch::Receiver<Option<Arc<Access>>>;
 
@@ -64,10 +67,8 @@ impl Access {
             _ if self.is_later(holder) => Err(Unavailable::LaterKey),
             _ if self.revoked.refuses(holder) => Err(Unavailable::Revoked),
             _ if holder.scope.has_expired(WallTime::from_unix(clock::wall())) => {
-                match holder
-                    .scope
-                    .has_expired(WallTime(self.group_date.load(Relaxed)))
-                {
+                let latest = self.group_date.load(Relaxed).saturating_add(DATE_LAG_MS);
+                match holder.scope.has_expired(WallTime(latest)) {
                     true => Err(Unavailable::Expired),
                     false => Err(Unavailable::ExpiredByOwnClock),
                 }
