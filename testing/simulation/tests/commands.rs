@@ -584,6 +584,91 @@ fn a_repeat_of_an_erasure_spares_later_results() {
     assert_eq!(results(&mut world, 0), 1);
 }
 
+fn set_clocks(world: &mut World, offset_s: i64) {
+    for id in world.servers() {
+        world.inflict(Fault::WallClock(id, offset_s));
+    }
+    world.run_for(15 * SECOND);
+}
+
+/// Vehicle 0 has a result that is dated half an hour ahead. Returns the call by which `erase` would destroy it.
+fn misdate_a_result(world: &mut World) -> Request {
+    set_clocks(world, 1800);
+    let id = send(world, 0, "", b"earlier");
+    drive(world, 0);
+    set_clocks(world, 0);
+    let found = world.act_on(0, Action::Look, Some(id));
+    Request::Erase {
+        session: world.session_of(0),
+        below: 0,
+        scope: directory::ErasureScope::All,
+        mail_before: keys::WallTime(found.commands[0].progress.changed.0 + 1),
+    }
+}
+
+fn restore(world: &mut World) {
+    let backups = world.backups();
+    let new = world.restore_from(backups);
+    world.start_new_group(new);
+    world.publish_sender(false);
+    world.run_until_whole(TIMEOUT);
+}
+
+/// Bug 1140.
+#[test]
+fn an_erasure_that_fast_clocks_dated_spares_later_mail() {
+    for (splits, restores, repeats) in [
+        (false, false, true),
+        (true, false, true),
+        (true, true, false),
+        (false, true, true),
+    ] {
+        let mut world = small(34);
+        world.set_archive(Archive::new("lake".into(), 3));
+        let erase = misdate_a_result(&mut world);
+        world.command(erase.clone());
+        finish_operations(&mut world);
+        assert_eq!(results(&mut world, 0), 0);
+        send(&mut world, 0, "", b"later");
+        drive(&mut world, 0);
+        send(&mut world, 0, "", b"waiting");
+
+        if splits {
+            split_shard_of(&mut world, 0);
+        }
+        if restores {
+            world.run_for(2 * TIMEOUT);
+            restore(&mut world);
+        }
+        if repeats {
+            world.command(erase);
+            finish_operations(&mut world);
+        }
+
+        let case = (splits, restores, repeats);
+        assert_eq!(results(&mut world, 0), 1, "{case:?}");
+        assert!(states(&mut world, 0)[2].is_pending(), "{case:?}");
+    }
+}
+
+/// Bug 1140.
+#[test]
+fn an_erasure_without_a_date_takes_a_result_that_fast_clocks_dated() {
+    let mut world = small(35);
+    world.is_reading = false;
+    misdate_a_result(&mut world);
+
+    world.command(Request::Erase {
+        session: world.session_of(0),
+        below: world.acked(0),
+        scope: directory::ErasureScope::All,
+        mail_before: Default::default(),
+    });
+    finish_operations(&mut world);
+
+    assert_eq!(results(&mut world, 0), 0);
+}
+
 #[test]
 fn after_a_restore_commands_wait_for_an_operator_and_none_is_done_twice() {
     let mut world = small(13);

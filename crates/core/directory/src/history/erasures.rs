@@ -37,7 +37,8 @@ pub struct Erasure {
     pub flushes: u64,
     pub at: GroupTime,
     pub asked: Asked,
-    /// The results and held commands that last changed before this are erased. They lie in checkpoints and backups
+    /// The results and held commands that are dated before this are erased, unless they came after `at`, as they can
+    /// once a fast clock has been set right. They lie in checkpoints and backups
     /// too, so `flushes` then takes in the present flush, even if that has no report. It is 0 if no mail is meant.
     #[serde(with = "crate::since_v3")]
     pub mail_before: WallTime,
@@ -155,11 +156,21 @@ impl Erasures {
         place.map_or(0, |place| self.all()[*place as usize].below)
     }
 
-    /// The session's greatest [`Erasure::mail_before`].
-    pub fn mail_before(&self, session: SessionId) -> WallTime {
+    /// Those of one session, oldest first.
+    pub fn of(&self, session: SessionId) -> impl Iterator<Item = &Erasure> {
         let known = self.all()[..self.count_through(session) as usize].iter();
-        let dates = known.filter(|it| it.session == session);
-        dates.map(|it| it.mail_before).max().unwrap_or_default()
+        known.filter(move |it| it.session == session)
+    }
+
+    /// The erasure that a call with these two bounds made when it first came.
+    pub fn first_of_mail(
+        &self,
+        session: SessionId,
+        below: u64,
+        before: WallTime,
+    ) -> Option<&Erasure> {
+        (self.of(session))
+            .find(|it| it.is_of_mail() && (it.asked.below, it.mail_before) == (below, before))
     }
 
     /// The last of the first `count` that is of mail. No checkpoint or backup from before it may stay.
@@ -219,7 +230,18 @@ impl Erasures {
     /// For a child that is opening. It has none of those reports, so it has nothing to purge.
     pub fn inherit(&mut self, erasures: &[Erasure]) {
         for &erasure in erasures {
-            if erasure.below > self.below(erasure.session) {
+            let Erasure {
+                session,
+                asked,
+                mail_before,
+                ..
+            } = erasure;
+            if erasure.below > self.below(session)
+                || erasure.is_of_mail()
+                    && self
+                        .first_of_mail(session, asked.below, mail_before)
+                        .is_none()
+            {
                 self.add(Erasure {
                     flushes: 0,
                     ..erasure

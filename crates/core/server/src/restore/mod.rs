@@ -27,6 +27,7 @@ use crate::{
     Backup, Checkpoint,
     shard::state::{
         Stage,
+        mail_erasure::MailBound,
         restore::{Erased, Restored},
     },
 };
@@ -82,7 +83,7 @@ fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Erased {
     let manifests = Vec::from_iter(backups.into_iter().filter_map(Backup::manifest));
     let erasures = manifests.iter().flat_map(|it| it.erasures.all());
     erasures
-        .map(|it| (it.session, it.below, it.mail_before))
+        .map(|it| (it.session, it.below, MailBound::of(it)))
         .collect()
 }
 

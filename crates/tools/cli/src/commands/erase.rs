@@ -1,6 +1,7 @@
 //! `erase`: destroys one vehicle's reports.
 
 use anyhow::{anyhow, ensure};
+use api::commands::CommandStatus;
 use api::{Client, Refusal};
 use authority::{Name, Paths};
 use directory::{GroupVersion, ServerId};
@@ -107,6 +108,7 @@ impl Erase {
         if !harms.is_empty() {
             self.consent.ask(&harms.join(" "))?;
         }
+        mail.ensure_no_more(&mut group, session)?;
         let erase = api::Erase {
             below: summary.reports,
             all: true,
@@ -231,6 +233,7 @@ struct Mail {
     doomed: Option<String>,
     /// Spares what comes after the operator was asked.
     before: Option<WallTime>,
+    counted: Vec<CommandStatus>,
 }
 
 impl Mail {
@@ -238,8 +241,7 @@ impl Mail {
         if version < GroupVersion::V2 {
             return Ok(Self::default());
         }
-        let mut commands = group.ask(|server| server.mailbox(session))?.commands;
-        commands.retain(|it| it.result.is_some() || it.state == State::Held);
+        let commands = Self::erasable(group, session)?;
         let held = commands.iter().filter(|it| it.state == State::Held).count();
         let counts = [(commands.len() - held, "result"), (held, "held command")];
         let counts = counts.iter().filter(|(count, _)| *count > 0);
@@ -249,7 +251,26 @@ impl Mail {
         Ok(Self {
             doomed: (!words.is_empty()).then(|| words.join(" and ")),
             before: (version >= GroupVersion::V3).then_some(WallTime(latest + 1)),
+            counted: commands,
         })
+    }
+
+    fn erasable(group: &mut Group, session: SessionId) -> anyhow::Result<Vec<CommandStatus>> {
+        let mut commands = group.ask(|server| server.mailbox(session))?.commands;
+        commands.retain(|it| it.result.is_some() || it.state == State::Held);
+        Ok(commands)
+    }
+
+    /// If fast clocks dated one that was counted, `before` takes in some that have come while the question was open.
+    fn ensure_no_more(&self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+        let is_more = |it: &CommandStatus| {
+            Some(it.changed_ms) < self.before && !self.counted.iter().any(|known| known.id == it.id)
+        };
+        ensure!(
+            self.counted.is_empty() || !Self::erasable(group, session)?.iter().any(is_more),
+            "its mailbox has more results or held commands now, so nothing was erased; run this again"
+        );
+        Ok(())
     }
 }
 

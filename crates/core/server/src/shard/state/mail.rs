@@ -287,23 +287,6 @@ impl Mailboxes {
         self.last_change > 0
     }
 
-    /// What destroys the session's results and held letters, of those that last changed `before` that date.
-    pub fn erasure_of(&self, session: SessionId, before: WallTime) -> Vec<Change> {
-        let change = |(
-            Letter {
-                batch, progress, ..
-            },
-            _,
-        ): (&Letter, _)| {
-            let step = match progress.state {
-                State::Held => Step::End(State::Cancelled),
-                _ => progress.result.as_ref().map(|_| Step::EraseResult)?,
-            };
-            (progress.changed < before).then_some(Change::Step(session, *batch, step))
-        };
-        self.letters(session).filter_map(change).collect()
-    }
-
     pub fn sessions_from(&self, first: SessionId) -> impl Iterator<Item = SessionId> {
         self.mailboxes.range(first..).map(|(session, _)| *session)
     }

@@ -17,6 +17,7 @@ mod layers;
 pub mod ledger;
 mod losses;
 pub mod mail;
+pub(crate) mod mail_erasure;
 pub mod mail_marks;
 pub mod memtable;
 mod merge;
@@ -233,9 +234,7 @@ impl State {
     }
 
     fn erase(&mut self, session: SessionId, below: u64, asked: Asked, mail_before: WallTime) {
-        if !self.manifest.would_erase(session, below, &asked)
-            && mail_before <= self.manifest.erasures.mail_before(session)
-        {
+        if !self.manifest.would_erase(session, below, &asked) && mail_before == WallTime(0) {
             return;
         }
         let has_unflushed = self.timeline.end > self.timeline.last_flush_end();

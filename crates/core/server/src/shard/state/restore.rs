@@ -23,19 +23,21 @@ use super::{
     Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown,
     entry::{Draft, Record, Records},
     mail::Change,
+    mail_erasure::MailBound,
     session_snapshot,
 };
 use crate::Flush;
 
-/// The furthest that any of some erasures goes in each session's reports, and in its mail.
-pub(crate) struct Erased(BTreeMap<SessionId, (u64, WallTime)>);
+/// The furthest that any of some erasures goes in each session's reports, and how far each goes in its mail.
+pub(crate) struct Erased(BTreeMap<SessionId, (u64, Vec<MailBound>)>);
 
-impl FromIterator<(SessionId, u64, WallTime)> for Erased {
-    fn from_iter<I: IntoIterator<Item = (SessionId, u64, WallTime)>>(erasures: I) -> Self {
-        let mut all = BTreeMap::<_, (u64, WallTime)>::new();
-        for (session, below, mail_before) in erasures {
+impl FromIterator<(SessionId, u64, MailBound)> for Erased {
+    fn from_iter<I: IntoIterator<Item = (SessionId, u64, MailBound)>>(erasures: I) -> Self {
+        let mut all = BTreeMap::<_, (u64, Vec<_>)>::new();
+        for (session, below, mail) in erasures {
             let known = all.entry(session).or_default();
-            *known = (below.max(known.0), mail_before.max(known.1));
+            known.0 = below.max(known.0);
+            known.1.push(mail);
         }
         Self(all)
     }
@@ -87,6 +89,11 @@ impl Restored {
             row
         });
         let names = self.checkpoint.sessions.names();
+        let (mut opened, erasures) = (State::new(child), self.state.manifest.erasures.all().iter());
+        let erasures = Vec::from_iter(erasures.filter(|it| bucket.contains(it.session)).copied());
+        Arc::make_mut(&mut opened.manifest)
+            .erasures
+            .inherit(&erasures);
         Self {
             state: State {
                 stage: Stage::Open {
@@ -100,7 +107,7 @@ impl Restored {
                 unknown: self.state.spans_for_a_child(),
                 alarms: self.state.alarms_for(bucket).into(),
                 mail: self.state.mail.within(bucket).into(),
-                ..State::new(child)
+                ..opened
             },
             checkpoint: Checkpoint {
                 sessions: SessionSnapshot::from_rows(
@@ -136,9 +143,8 @@ impl Restored {
     /// Takes on those of `erased` that are of its sessions, and has any that were new to it purged at once.
     pub fn erase(&mut self, erased: &Erased) {
         let known = self.state.manifest.erasures.count();
-        self.state.change_mail(Change::HoldAll);
         for (session, position) in super::positions_at(&self.checkpoint) {
-            let Some(&(below, mail_before)) = erased.0.get(&session) else {
+            let Some(&(below, ref mail)) = erased.0.get(&session) else {
                 continue;
             };
             let below = position.next.min(below);
@@ -146,14 +152,10 @@ impl Restored {
             if below > self.state.manifest.erasures.below(session) {
                 self.state
                     .erase(session, below, Default::default(), WallTime(0));
-                self.state.change_mail(Change::Erase(session));
+                self.state.erase_mail(session, MailBound::ALL);
             }
-            // What an erasure of its own has left is later mail, even if a fast clock gave the erasure a later date.
-            if mail_before <= self.state.manifest.erasures.mail_before(session) {
-                continue;
-            }
-            for change in self.state.mail.erasure_of(session, mail_before) {
-                self.state.change_mail(change);
+            for &bound in mail {
+                self.state.erase_mail(session, bound);
             }
         }
         if self.state.manifest.erasures.count() > known {
@@ -179,7 +181,7 @@ impl Restored {
         let erasures = other.manifest.erasures.all().iter();
         self.erase(
             &erasures
-                .map(|it| (it.session, it.below, it.mail_before))
+                .map(|it| (it.session, it.below, MailBound::of(it)))
                 .collect(),
         );
         for record in other.ledger.workshops.all() {
@@ -204,7 +206,7 @@ impl Restored {
         let later = entries
             .iter()
             .filter_map(|(index, entry)| Records::of(entry).filter(|it| (it.time, *index) > ours));
-        for record in later.flatten() {
+        for (until, record) in later.flat_map(|it| std::iter::repeat(it.time).zip(it)) {
             match record {
                 Record::Revoke { session } | Record::ReplaceKey { session, .. } => {
                     ended.push(session)
@@ -212,9 +214,9 @@ impl Restored {
                 Record::Command(super::Command::Erase {
                     session,
                     below,
-                    mail_before,
+                    mail_before: before,
                     ..
-                }) => erased.push((session, below, mail_before)),
+                }) => erased.push((session, below, MailBound { before, until })),
                 _ => {}
             }
         }

@@ -13,7 +13,7 @@ use crate::{
     Answer, KeyRecord, Refusal,
     context::{Context, LEASE},
     messages::{Call, Reply},
-    shard::state::{Command, Stage, entry::Record},
+    shard::state::{Command, Stage, entry::Record, mail_erasure::MailBound},
 };
 
 impl Leader {
@@ -228,25 +228,8 @@ impl Leader {
         };
         let below = below.min(saved);
         let is_new = view.state.manifest.would_erase(session, below, &asked);
-        // Without a date of its own, a call goes by that of its first arrival, so a repeat spares later mail.
-        let before = match mail_before {
-            WallTime(0) if is_new => WallTime(view.date.0 + 1),
-            given => self
-                .capped_mail_date(session, given, view)
-                .max(view.state.manifest.erasures.mail_before(session)),
-        };
-        let is_dated = self.ledger.version >= GroupVersion::V3;
-        let has_erased_any = self.erase_mail(
-            session,
-            if is_dated { before } else { Self::ALL_MAIL },
-            view,
-            cx,
-        );
-        // An ancestor that never knew the vehicle need not write its history again.
-        let mail_before = match has_erased_any || self.session(session, view).is_a_vehicles() {
-            true => self.mail_to_purge(session, before, has_erased_any, view),
-            false => WallTime(0),
-        };
+        let mail_before =
+            self.erase_mail_as_asked(session, (asked.below, mail_before), is_new, view, cx);
         if is_new || mail_before > WallTime(0) {
             self.command(
                 Command::Erase {
@@ -267,10 +250,14 @@ impl Leader {
     pub fn repeat_erasure(&mut self, erasure: &Erasure, view: &LeaderView<'_>, cx: &Context) {
         let (session, asked, manifest) = (erasure.session, erasure.asked, &view.state.manifest);
         // All the mail of a log that lacks it came before it, whatever dates the recovery has given that.
-        let is_lacking = manifest.would_erase(session, erasure.below, &asked)
-            || erasure.mail_before > manifest.erasures.mail_before(session);
-        let has_erased_any = is_lacking && self.erase_mail(session, Self::ALL_MAIL, view, cx);
-        let mail_before = self.mail_to_purge(session, erasure.mail_before, has_erased_any, view);
+        let known = (manifest.erasures).first_of_mail(session, asked.below, erasure.mail_before);
+        let lacks_its_date = erasure.is_of_mail() && known.is_none();
+        let is_lacking = lacks_its_date || manifest.would_erase(session, erasure.below, &asked);
+        let has_erased_any = is_lacking && self.erase_mail(session, MailBound::ALL, view, cx);
+        let mail_before = self.mail_to_purge(
+            lacks_its_date.then_some(erasure.mail_before),
+            has_erased_any,
+        );
         let below = erasure.below.min(self.session(session, view).position.next);
         if manifest.would_erase(session, below, &asked) || mail_before > WallTime(0) {
             self.command(

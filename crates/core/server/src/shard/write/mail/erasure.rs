@@ -2,48 +2,81 @@
 
 use directory::{GroupVersion, LogId, Phase};
 use keys::WallTime;
-use types::mail::{MAX_CLOCK_LEAD, State};
 use wire::SessionId;
 
 use super::{Leader, LeaderView};
-use crate::{context::Context, shard::state::Stage};
+use crate::{
+    context::Context,
+    shard::state::{Stage, mail_erasure::MailBound},
+};
+
+/// As an erasure's date it means no letter, but has the bytes of those that are gone purged.
+const ONLY_A_PURGE: WallTime = WallTime(1);
 
 impl Leader {
-    /// Later than every letter's last change.
-    pub const ALL_MAIL: WallTime = WallTime(u64::MAX);
-
-    /// An erasure keeps its date, and later ones go by it. So a date in our future, which a wrong clock may have given
-    /// to a letter, reaches no further than the last letter that has something to erase.
-    pub fn capped_mail_date(
-        &self,
+    /// Serves a call with these bounds, which `is_new` to the shard's reports or not. A repeat is known by its bounds,
+    /// and takes nothing that has come since the first. Returns the [`directory::Erasure::mail_before`] to record.
+    pub fn erase_mail_as_asked(
+        &mut self,
         session: SessionId,
-        given: WallTime,
+        (below, given): (u64, WallTime),
+        is_new: bool,
         view: &LeaderView<'_>,
+        cx: &Context,
     ) -> WallTime {
-        if given.since(view.date) <= MAX_CLOCK_LEAD {
-            return given;
+        if self.ledger.version < GroupVersion::V3 {
+            self.erase_mail(session, MailBound::ALL, view, cx);
+            return WallTime(0);
         }
-        let letters = self.mail.boxes.letters(session).map(|(it, _)| &it.progress);
-        let erasable = letters.filter(|it| it.state == State::Held || it.result.is_some());
-        let last = erasable.map(|it| it.changed).max().unwrap_or_default();
-        given.min(WallTime(last.0.saturating_add(1)))
+        let (erasures, known) = (&view.state.manifest.erasures, self.session(session, view));
+        let first = match given {
+            WallTime(0) => erasures.of(session).find(|it| {
+                it.asked.below.max(it.below) >= below && it.below >= below.min(known.position.next)
+            }),
+            _ => erasures.first_of_mail(session, below, given),
+        };
+        let bound = match first {
+            Some(first) => MailBound::of(first),
+            None if given == WallTime(0) && is_new => {
+                let dates = self
+                    .mail
+                    .boxes
+                    .letters(session)
+                    .map(|it| it.0.progress.changed);
+                MailBound::before(WallTime(
+                    dates.fold(view.date, WallTime::max).0.saturating_add(1),
+                ))
+            }
+            None => MailBound::before(given),
+        };
+        let has_erased_any = self.erase_mail(session, bound, view, cx);
+        // Disks may have letters that it has forgotten. But an ancestor that never knew the vehicle need not write its
+        // history again, and nor need a shard for an `erase` that is run twice.
+        let is_worth_a_purge = known.is_a_vehicles()
+            && self.mail.boxes.has_had_any()
+            && (bound.before > ONLY_A_PURGE
+                || is_new
+                || !erasures.of(session).any(|it| it.is_of_mail()));
+        let is_first = first.is_none() && (has_erased_any || is_worth_a_purge);
+        self.mail_to_purge(is_first.then_some(bound.before), has_erased_any)
     }
 
-    /// Destroys the results and held letters that last changed `before` that date. Returns whether there were any.
+    /// Destroys the results and held letters within `bound`. Returns whether there were any.
     pub fn erase_mail(
         &mut self,
         session: SessionId,
-        before: WallTime,
+        bound: MailBound,
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> bool {
         // A closed shard's letters are stale copies, which would otherwise keep their payloads until they expired.
-        let are_stale = before > WallTime(0) && self.has_handed_over(session, cx) == Some(true);
+        let are_stale =
+            bound.before > WallTime(0) && self.has_handed_over(session, cx) == Some(true);
         if are_stale {
             self.hold_mail(session, view);
         }
-        let before = if are_stale { Self::ALL_MAIL } else { before };
-        let changes = self.mail.boxes.erasure_of(session, before);
+        let bound = if are_stale { MailBound::ALL } else { bound };
+        let changes = self.mail.boxes.erasure_of(session, bound);
         if changes.is_empty() {
             return false;
         }
@@ -53,19 +86,10 @@ impl Leader {
     }
 
     /// The [`directory::Erasure::mail_before`] that has the mail's bytes purged, or 0 if they need no new erasure.
-    pub fn mail_to_purge(
-        &self,
-        session: SessionId,
-        before: WallTime,
-        has_erased_any: bool,
-        view: &LeaderView<'_>,
-    ) -> WallTime {
-        let known = view.state.manifest.erasures.mail_before(session);
-        let is_new = has_erased_any || before > known && self.mail.boxes.has_had_any();
-        match is_new && self.ledger.version >= GroupVersion::V3 {
-            true => before.max(WallTime(known.0.saturating_add(1))),
-            false => WallTime(0),
-        }
+    pub fn mail_to_purge(&self, new_date: Option<WallTime>, has_erased_any: bool) -> WallTime {
+        let date = new_date.or(has_erased_any.then_some(ONLY_A_PURGE));
+        date.filter(|_| self.ledger.version >= GroupVersion::V3)
+            .unwrap_or_default()
     }
 
     /// Whether it has closed, and has pending letters that the session's child may have yet to copy.
