@@ -1,6 +1,6 @@
 # Bug 780: an old group that never stopped goes on after its restore
 
-Status: fixed, but for a group that runs on while it cannot reach its store, and the two cases in the last section. Found by an independent check of the fix of [bug 753](bug-753-the-old-group-came-back.md).
+Status: fixed. A group that runs on while it cannot reach its store is [bug 1061](bug-1061-an-old-group-runs-on-without-its-store.md). Found by an independent check of the fix of [bug 753](bug-753-the-old-group-came-back.md).
 
 A group is frozen, or cut off from both its operator and its store. It answers no roll call, so `restore` needs no `--despite-running`. When the group wakes it has had no blackout, and so never reads the restore's note.
 It says `healthy`, and acknowledges any vehicle that reaches it and has not met the new group. That includes a vehicle which the new group has revoked.
@@ -26,8 +26,14 @@ The case is `histories/old_group_wakes_after_its_restore.py`, which now sends it
 
 ## What a tester of the fix found
 
-Neither has been fixed, and both causes are from reading. Their cases, in `testing/reproductions/histories`, are `manual` since they depend on timing. Both end `BROKEN`, and there is no other test.
+**Restarted servers served.** Four were killed and one was frozen during the restore. They returned beside a store that took 0.8 s a request, and four shards of five acknowledged reports.
+A leader stopped waiting after 2 s unless it had been frozen, but a process that has just started has answered no roll call either. Nor is a slow store a dead one.
 
-- `restarted_leader_serves_after_a_restore.py slow`. Four servers are killed and one is frozen during the restore. They return beside a store that takes 0.8 s a request, and four shards of five acknowledge reports.
-  `silence.rs` stops waiting after 2 s unless the leader was frozen, but a process that has just started has answered no roll call either.
-- `second_restore_blinds_the_roll_call.py`. A second `restore`, which stops at its question, deletes the first one's roll call. So the first exits 0, though the old group has woken and acknowledged a report. `Watch::end` does not check its token.
+Now every leader waits for the store's answer, or for a failure that comes after 2 s. The failure counts only if some voter was running all through the silence.
+To count a start as a freeze, and no more, would have stopped a shard in an outage of the store whenever a restarted server won the election. So a follower says that it stayed awake, from group version 3.
+The cost: after 10 s without a quorum, a shard waits for a slow store, for the timeout of one that hangs, and about 5 s for a follower's word.
+
+**A second `restore` blinded the first.** It wrote over the first one's roll call, and then deleted it. Servers of released versions look in one place only, so two calls cannot stand together.
+A restore now deletes only its own call, and fails if that was cut short. It also fails on any new footprint, which catches a group that woke, acknowledged and died before it saw the call.
+
+The tests are `rivals::servers_that_restart_after_their_restore_wait_for_a_store_that_is_down`, `histories/restarted_leader_serves_after_a_restore.py` and `histories/second_restore_blinds_the_roll_call.py`.

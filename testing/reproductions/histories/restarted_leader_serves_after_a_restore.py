@@ -1,5 +1,6 @@
 """Four servers are killed and one is frozen. The group is restored elsewhere. The frozen one wakes and the rest are
-restarted. The store works. With `slow` each request takes 0.8 s. With --control all five were frozen."""
+restarted. The store works. With `slow` each request takes 0.8 s. With --control all five were frozen. With `awake` the
+fifth is never frozen, and the restore is made despite it."""
 
 import signal
 import sys
@@ -20,10 +21,13 @@ for n, van in enumerate(vans, 1):
     need(old.report(van, ["first"], patience=60), "ack")
 time.sleep(8)
 killed = [] if CONTROL else [1, 2, 3, 4]
-for it in set(old.servers) - set(killed):
+for it in set() if "awake" in sys.argv else set(old.servers) - set(killed):
     old.servers[it].send_signal(signal.SIGSTOP)
 old.kill(*killed)
-said = Restored(old, "--trust-clock", is_careless=True).said
+if "awake" in sys.argv:
+    # A shorter silence is a failover, which asks the store nothing.
+    time.sleep(10)
+said = Restored(old, "--trust-clock", is_careless="awake" not in sys.argv).said
 need(not said.returncode, said)
 if "slow" in sys.argv:
     store.hook = lambda *_: time.sleep(0.8)

@@ -56,6 +56,28 @@ fn a_group_that_wakes_after_its_restore_acknowledges_nothing_even_before_it_is_f
     }
 }
 
+/// Four servers are killed, and return after 20 s. The fifth keeps the group's time, so they see no blackout.
+fn lose_the_quorum(world: &mut World, is_fifth_frozen: bool) -> Duration {
+    let away = Duration::from_secs(20);
+    for id in (1..=4).map(ServerId) {
+        world.inflict(Fault::Kill(id));
+        world.inflict_after(away, Fault::Restart(id, OnDisk::Kept));
+    }
+    if is_fifth_frozen {
+        world.inflict(Fault::Pause(ServerId(5)));
+        world.inflict_after(away, Fault::Resume(ServerId(5)));
+    }
+    away
+}
+
+#[test]
+fn servers_that_restart_after_their_restore_wait_for_a_store_that_is_down() {
+    let mut world = archiving(Shape::calm(5, 1, VEHICLES), lake());
+    let away = lose_the_quorum(&mut world, true);
+    world.inflict_after(away / 2, Fault::Store(StoreFault::Down, 3 * away));
+    assert_stops_while_noted(&mut world, away);
+}
+
 #[test]
 fn a_shard_that_regains_its_quorum_goes_on_while_the_store_is_down() {
     let mut world = archiving(Shape::calm(5, 1, VEHICLES), lake());

@@ -147,9 +147,14 @@ impl RollCall {
         store.put(&format!("{}/{server}", self.answers()), &[])
     }
 
+    /// A group has one roll call at a time, so a later one cuts this short.
+    pub fn stands(&self, store: &Store) -> Result<bool, Error> {
+        Ok(Self::under_way(store, self.group)?.is_some_and(|it| it.token == self.token))
+    }
+
     /// Returns the servers that have answered.
     pub fn end(&self, store: &Store) -> Result<Vec<ServerId>, Error> {
-        if Self::under_way(store, self.group)?.is_none_or(|it| it.token != self.token) {
+        if !self.stands(store)? {
             return Err(Error::Unavailable(
                 "another command is claiming it too".into(),
             ));
@@ -159,7 +164,9 @@ impl RollCall {
 
     /// Likewise, though another call may have cut this one short.
     pub fn answered(&self, store: &Store) -> Result<Vec<ServerId>, Error> {
-        store.delete(&Self::path(self.group))?;
+        if self.stands(store)? {
+            store.delete(&Self::path(self.group))?;
+        }
         let answered = self.answers_so_far(store)?;
         for server in &answered {
             store.delete(&format!("{}/{server}", self.answers()))?;

@@ -43,8 +43,8 @@ pub(crate) struct Context {
     /// Monotonic time, as of the input being handled.
     pub now: Duration,
     ticked_at: Duration,
-    /// The first tick after the process last stood still for [`LONG_SILENCE`].
-    woke_at: Option<Duration>,
+    /// When the process started, or the first tick after it last stood still for [`LONG_SILENCE`].
+    woke_at: Duration,
     pub clock: Clock,
     pub gossip: Gossip,
     pub restore_notice: restore_notice::RestoreNotice,
@@ -87,7 +87,7 @@ impl Context {
             replace_after,
             now,
             ticked_at: now,
-            woke_at: None,
+            woke_at: now,
             clock: Clock::new(run),
             gossip,
             restore_notice: Default::default(),
@@ -100,13 +100,14 @@ impl Context {
     }
 
     pub fn on_tick(&mut self) {
-        if self.now >= std::mem::replace(&mut self.ticked_at, self.now) + LONG_SILENCE {
-            self.woke_at = Some(self.now);
-        }
+        (self.woke_at, self.ticked_at) = (self.awake_since(), self.now);
     }
 
-    pub fn woke_at(&self) -> Option<Duration> {
-        self.woke_at
+    pub fn awake_since(&self) -> Duration {
+        match self.now >= self.ticked_at + LONG_SILENCE {
+            true => self.now,
+            false => self.woke_at,
+        }
     }
 
     pub fn stamp(&self) -> Option<Stamp> {

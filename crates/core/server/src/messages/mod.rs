@@ -111,6 +111,8 @@ pub(crate) enum Message {
     Strain(#[serde(serialize_with = "since_v2::variant")] Strain),
     /// To servers that have no store: the sender's says that the group with this id has been restored elsewhere.
     WasRestored(#[serde(serialize_with = "directory::since_v3::variant")] u64),
+    /// An answer to `TryStore`: the sender has been running ever since the shard's last entry.
+    StayedAwake(#[serde(serialize_with = "directory::since_v3::variant")] ShardId),
 }
 
 /// A directory, as its difference from an earlier one.

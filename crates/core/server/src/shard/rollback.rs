@@ -100,7 +100,7 @@ impl Shard {
         self.rollback.waiting_since.is_some_and(is_late)
             && (self.rollback.found.is_none() && self.is_in_doubt(replica, cx)
                 || self.owes_a_footprint(replica, cx) && !self.is_behind(replica, cx)
-                || self.has_slept_unchecked(replica, cx))
+                || self.may_have_been_restored(replica, cx) && !self.footprints.show_a_restore())
     }
 
     pub(super) fn is_behind(&self, replica: &Replica, cx: &Context) -> bool {

@@ -1,70 +1,100 @@
-//! Keeps a group that was frozen from serving beside the one that has been restored in its place.
+//! Keeps a group that was frozen or down from serving beside the one that has been restored in its place.
 //!
-//! A restore founds its group only if the old one answers no roll call for 12 s, in the middle of which it leaves its
+//! A restore founds its group only if the old one shows no sign of life for 12 s, in the middle of which it leaves its
 //! note. So a shard that has committed nothing for nearly that long asks the store before it commits anything more. Its
 //! log then shows any later leader the same silence.
+//!
+//! A slow store is waited for. One that fails is too, unless some voter was running all through the silence. That one
+//! would have answered the restore, so a store that is down need not stop a shard that has regained its quorum.
 
 use std::time::Duration;
 
+use directory::{GroupVersion, ServerId};
 use replication::Replica;
 
 use super::Shard;
-use crate::context::{Context, LONG_SILENCE};
+use crate::{
+    context::{Context, LONG_SILENCE},
+    messages::Message,
+    rpc::Rpc,
+};
 
-/// A leader that was awake would have answered the roll call, unless it was cut off from the store. So it waits only
-/// this long, and a store that is down does not stop a shard that has regained its quorum.
+/// A store counts as down once it has failed for this long.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Of one leader's term.
-#[derive(Default)]
-pub(super) struct Silence {
-    waits_until: Option<Duration>,
+/// A leader's question to the store.
+pub(super) struct Inquiry {
+    began: Duration,
+    /// Whether some voter was running all through the silence.
+    has_a_witness: bool,
+    ended: Option<Duration>,
 }
 
-impl Silence {
-    /// A failure counts too.
-    pub fn on_store_tried(&mut self, now: Duration) {
-        self.waits_until = Some(now);
-    }
-
-    fn is_unheeded(&self, now: Duration) -> bool {
-        self.waits_until.is_none_or(|it| now >= it + LONG_SILENCE)
+impl Inquiry {
+    fn is_current(&self, cx: &Context) -> bool {
+        self.began >= cx.awake_since() && self.ended.is_none_or(|it| cx.now < it + LONG_SILENCE)
     }
 }
 
 impl Shard {
     /// Call while leading. Returns whether the store must be asked now.
     pub(super) fn tick_silence(&mut self, replica: &Replica, cx: &Context) -> bool {
-        let must_ask = self.may_have_been_restored(replica, cx) && cx.holds_lease(replica);
-        if must_ask && self.silence.is_unheeded(cx.now) {
-            self.silence.waits_until = Some(cx.now + PATIENCE);
+        if !self.may_have_been_restored(replica, cx) {
+            self.inquiry.take_if(|it| it.ended.is_none());
+            return false;
+        } else if !cx.holds_lease(replica) {
+            return false;
         }
-        must_ask
+        if !self.inquiry.as_ref().is_some_and(|it| it.is_current(cx)) {
+            self.inquiry = Some(Inquiry {
+                began: cx.now,
+                has_a_witness: self.has_stayed_awake(cx),
+                ended: None,
+            });
+        }
+        true
+    }
+
+    /// Call once the footprints have been told of the outcome.
+    pub(super) fn on_store_tried(&mut self, has_failed: bool, cx: &Context) {
+        if let Some(it) = &mut self.inquiry
+            && (self.footprints.are_from_since(it.began)
+                || has_failed && it.has_a_witness && cx.now >= it.began + PATIENCE)
+        {
+            it.ended.get_or_insert(cx.now);
+        }
+    }
+
+    /// Call when the leader says that it is waiting for the store.
+    pub fn bear_witness(&self, leader: ServerId, cx: &Context, rpc: &mut Rpc) {
+        if self.has_stayed_awake(cx) && cx.directory().group_version() >= GroupVersion::V3 {
+            rpc.send(leader, Message::StayedAwake(self.id));
+        }
+    }
+
+    pub fn on_witness(&mut self, now: Duration) {
+        // Any sooner, it may have been sent before both were frozen.
+        if let Some(it) = &mut self.inquiry {
+            it.has_a_witness |= now >= it.began + PATIENCE;
+        }
     }
 
     #[inline]
     pub(super) fn may_have_been_restored(&self, replica: &Replica, cx: &Context) -> bool {
-        self.long_silence(replica, cx).is_some()
-            && (self.silence.is_unheeded(cx.now)
-                || self.silence.waits_until > Some(cx.now)
-                || self.has_slept_unchecked(replica, cx))
+        self.silence(cx).is_some_and(|it| it >= LONG_SILENCE)
+            // A blackout has its own check, before which no footprint may be left.
+            && !self.ends_before_a_blackout(cx)
+            && self.answers_to_a_store(replica, cx)
+            && !(self.inquiry.as_ref()).is_some_and(|it| it.ended.is_some() && it.is_current(cx))
     }
 
-    /// Whether this server was frozen during the silence, and has had no answer from the store since.
-    pub(super) fn has_slept_unchecked(&self, replica: &Replica, cx: &Context) -> bool {
-        let both = self.long_silence(replica, cx).zip(cx.woke_at());
-        both.is_some_and(|(silence, at)| {
-            at + silence >= cx.now && !self.footprints.are_from_since(at)
-        })
+    fn has_stayed_awake(&self, cx: &Context) -> bool {
+        (self.silence(cx)).is_some_and(|it| cx.awake_since() + it < cx.now)
     }
 
     #[inline]
-    fn long_silence(&self, replica: &Replica, cx: &Context) -> Option<Duration> {
-        let silence = Duration::from_millis(cx.stamp()?.time().0.saturating_sub(self.state.time.0));
-        // A blackout has its own check, before which no footprint may be left.
-        (silence >= LONG_SILENCE
-            && !self.ends_before_a_blackout(cx)
-            && self.answers_to_a_store(replica, cx))
-        .then_some(silence)
+    fn silence(&self, cx: &Context) -> Option<Duration> {
+        let ms = cx.stamp()?.time().0.saturating_sub(self.state.time.0);
+        Some(Duration::from_millis(ms))
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use archive::{Error, Store};
 use directory::{Directory, Trust};
+use host::time::Instant;
 use keys::StoreTag;
 use server::{Done, Footprint, Footprinted, LogOutline};
 use wire::ShardId;
@@ -17,7 +18,7 @@ use wire::ShardId;
 use super::{Work, connect, spawn};
 use crate::{
     disk::checksummed,
-    ownership::{Owners, is_genuine},
+    ownership::{Owners, ROLL_CALL_LASTS, is_genuine},
     restore,
     shared::Shared,
 };
@@ -70,9 +71,11 @@ fn leave(
         .ok_or_else(|| Error::Unavailable("it has yet to get its keys".into()))?;
     // This also shows that the store is mounted.
     let owners = connection.call(|store| Owners::read(store, &directory))?;
+    let was_restored = || connection.call(|store| restore::note::is_there(store, &directory));
+    let began = Instant::now();
     if !owners.include(log.end.history) {
         return Ok(Footprinted::NotOurStore);
-    } else if connection.call(|store| restore::note::is_there(store, &directory))? {
+    } else if was_restored()? {
         return Ok(Footprinted::Restored);
     } else if !is_written {
         return Ok(Footprinted::Unwritten);
@@ -84,6 +87,10 @@ fn leave(
         store.put(&path, &tagged)?;
         Folder::read(store, &directory, shard)
     })?;
+    // A restore may have left its note since, and have looked for footprints before this one arrived.
+    if began.elapsed() >= ROLL_CALL_LASTS && was_restored()? {
+        return Ok(Footprinted::Restored);
+    }
     let is_ours = |it: &&Found| it.path == path && it.footprint == Some(log.end);
     let ours = (folder.0.iter().find(is_ours))
         .ok_or_else(|| Error::Unavailable(format!("it has lost or garbled {path}")))?;

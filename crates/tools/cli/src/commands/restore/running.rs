@@ -1,6 +1,6 @@
 //! Keeps a forgotten `--rehearse` from founding a group that would draw the running one's vehicles.
 
-use std::{collections::BTreeSet, path::Path, thread};
+use std::{collections::BTreeSet, path::Path, thread, time::SystemTime};
 
 use anyhow::{Context, ensure};
 use authority::Paths;
@@ -10,8 +10,15 @@ use storage::ownership::{ROLL_CALL_LASTS, RollCall};
 use super::stores::Source;
 use crate::{group::Target, survey, text};
 
-/// A roll call in the old groups' stores, which lasts as long as the restore does.
-pub(super) struct Watch<'a>(Vec<(RollCall, &'a Source)>);
+/// A watch on the old groups' stores, which lasts as long as the restore does.
+pub(super) struct Watch<'a>(Vec<Watched<'a>>);
+
+struct Watched<'a> {
+    source: &'a Source,
+    call: RollCall,
+    /// As the watch began. A shard that wakes leaves one before it serves, though it may stop before it sees the call.
+    footprints: BTreeSet<(String, SystemTime)>,
+}
 
 /// Fails if any server of the folder's group answers at its API, or any of a group in `stores` answers in its store.
 /// Silence proves nothing, and need not.
@@ -21,14 +28,20 @@ pub(super) fn check_has_stopped<'a>(
 ) -> anyhow::Result<Watch<'a>> {
     let (paths, mut running) = (Paths::new(old_dir), BTreeSet::new());
     let (history, token) = (rand::random(), rand::random());
-    let call = |group| RollCall {
-        group,
-        history,
-        token,
-    };
-    let watch = Watch(stores.map(|(group, it)| (call(group), it)).collect());
-    for (call, source) in &watch.0 {
+    let mut watch = Watch(Vec::new());
+    for (group, source) in stores {
+        let call = RollCall {
+            group,
+            history,
+            token,
+        };
+        let footprints = footprints(group, source)?;
         call.begin(&source.store).with_context(|| cannot(source))?;
+        watch.0.push(Watched {
+            source,
+            call,
+            footprints,
+        });
     }
     if let Ok(servers) = Target::default().connect(&paths) {
         let members = paths.read_plan()?.members_in_service()?;
@@ -51,13 +64,30 @@ impl Watch<'_> {
     /// that it looks for the note before it serves.
     pub(super) fn end(self) -> anyhow::Result<()> {
         let woken = Vec::from_iter(self.await_answers()?);
+        let has_run = |sign: String| {
+            format!(
+                "the old group has run meanwhile, {sign}, and may have acknowledged reports that this restore lacks. Nothing \
+                 was restored. Stop its servers, and run this again with their disks too. To keep that group instead, delete \
+                 the note `restored` from its folder in the store"
+            )
+        };
         ensure!(
             woken.is_empty(),
-            "the old group has run meanwhile, on {}, and may have acknowledged reports that this restore lacks. Nothing was \
-             restored. Stop those servers, and run this again with their disks too. To keep that group instead, delete the \
-             note `restored` from its folder in the store",
-            text::servers(&woken)
+            has_run(format!("on {}", text::servers(&woken)))
         );
+        for it in &self.0 {
+            let Source { url, store, .. } = it.source;
+            ensure!(
+                footprints(it.call.group, it.source)?.is_subset(&it.footprints),
+                has_run(format!("as its footprints in {url} show"))
+            );
+            ensure!(
+                it.call.stands(store).with_context(|| cannot(it.source))?,
+                "another command has called the roll in {url} meanwhile, so this one cannot tell whether the old group has \
+                 run. Nothing was restored. Run this again, by itself. To keep the old group instead, delete the note \
+                 `restored` from its folder in the store"
+            );
+        }
         Ok(())
     }
 
@@ -66,7 +96,7 @@ impl Watch<'_> {
             thread::sleep(ROLL_CALL_LASTS);
         }
         let mut running = BTreeSet::new();
-        for (call, source) in &self.0 {
+        for Watched { call, source, .. } in &self.0 {
             running.extend(
                 call.answers_so_far(&source.store)
                     .with_context(|| cannot(source))?,
@@ -78,10 +108,16 @@ impl Watch<'_> {
 
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
-        for (call, source) in &self.0 {
+        for Watched { call, source, .. } in &self.0 {
             _ = call.answered(&source.store);
         }
     }
+}
+
+fn footprints(group: u64, source: &Source) -> anyhow::Result<BTreeSet<(String, SystemTime)>> {
+    let listed = source.store.list(&format!("group-{group:016x}/footprints"));
+    let listed = listed.with_context(|| cannot(source))?.into_iter();
+    Ok(listed.map(|it| (it.name, it.modified)).collect())
 }
 
 fn cannot(source: &Source) -> String {
