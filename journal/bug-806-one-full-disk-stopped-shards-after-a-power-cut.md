@@ -1,6 +1,6 @@
 # Bug 806: one full disk stopped shards after a power cut
 
-Status: fixed, but open where the full server itself keeps its power. Found by a tester of the core.
+Status: fixed. Found by a tester of the core.
 
 One disk of five was `full`, and its shards went on without it. After a power cut they needed all five voters, so they sent it all that it had missed. It ran out of room and left service, and the other four waited for it.
 
@@ -19,8 +19,28 @@ Three drafts were unsafe:
 - One let a recovered voter be a witness. The model lost entries in four steps: witnesses and a saver's former machine made a quorum. That is now its flaw `AnyVoterMayWitness`. 400 seeds of the replication simulation had passed.
 - One took any voter that the leader counts as recovering for one that has rebooted. But after three restarts of its process, a voter's proof fails only by a log that has the first restart's mark, and an older log counts it as recovered. So a voter that shows any proof is no witness. A tester of this fix found that by reading, and then lost 20 acknowledged reports on real processes. That is `saved/restarted_witnesses_lose_reports.py`, which is `manual` since it depends on timing.
 
-So if two others reboot and the full server does not, it is still sent all that it missed. If that does not fit, the shard waits until room is made: `known_issue_806_two_reboots_beside_a_full_disk_stop_shards`. What is left to try is to have it give up being recovered.
+The model had passed that draft because it allowed four faults, and the loss takes eight. Its scenario `witnesses that restart` allows only restarts, and more of them. It shows the loss as the flaw `AWitnessMayHaveAProof`, and needs only one witness.
+`a_witness_whose_process_has_restarted_three_times_loses_no_entry` plays that order on real replicas.
 
-The cost is that a full voter now stays unrecovered after a power cut until it has room, even if what it missed would have fitted. Until then it cannot stand in for two others.
+## A full voter that has not rebooted
 
-Every scenario of the model allows witnesses. The replication simulation has a mix with them. `a_full_disk_that_has_missed_more_than_fits_stops_no_shard_after_a_blackout` and `two_full_disks_stop_no_shard_after_a_blackout` show the fix.
+If two others rebooted and the full server did not, it was still sent all that it had missed, and left service.
+
+| Option | Outcome |
+|---|---|
+| It gives up being recovered, as if it had rebooted | Safe, but it could no longer stand in for two others, which is bug 1090 again. Not built |
+| **It pledges to vote as if it held the entry** | Chosen (`replica/pledge.rs`) |
+
+The leader asks once the others have saved the entry. The witness then helps no log that lacks it, its own included. It leaves no proof until it has caught up, so a restart makes it a witness of the first kind.
+With a pledge any full voter may be a witness, even one that is recovered, blank or marked away. An unsafe recovery voids the pledge. The two messages belong to group version 3, so until an upgrade is finalised only rebooted voters are witnesses.
+
+A full server also takes no more of what it has missed than leaves it 1.25 reserves. Our first draft let the last append through, and counted no overhead for an entry. A server ran out of room that way.
+
+The model loses entries without the pledge (`AnyVoterMayWitness`), and if a proof outlives it (`AProofOutlivesAPledge`).
+
+## Costs and tests
+
+- A full voter stays unrecovered after a power cut until it has room, even if what it missed would have fitted. Until then it cannot stand in for two others. So does one whose process restarts after a pledge.
+- If two others are down, a full voter catches up only if that fits twice over: in its log, and in a flush.
+
+Every scenario of the model allows both kinds of witness. The replication simulation has a mix for each, and one storm in three ends with an ambush for them. The four tests in `testing/simulation/tests/full_disks.rs` that call `black_out_beside_full_disks` show the fix.

@@ -410,11 +410,14 @@ fn two_full_disks_stop_no_shard_after_a_blackout() {
     black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)], 5);
 }
 
-/// A voter that has not rebooted can be no witness.
 #[test]
-#[should_panic(expected = "after 20s")]
-fn known_issue_806_two_reboots_beside_a_full_disk_stop_shards() {
-    black_out_beside_full_disks(1, &[ServerId(5)], 2);
+fn two_reboots_beside_a_full_disk_stop_no_shard() {
+    (1..=3).for_each(|seed| black_out_beside_full_disks(seed, &[ServerId(5)], 2));
+}
+
+#[test]
+fn nor_do_any_reboots_beside_two_full_disks() {
+    (1..=4).for_each(|count| black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)], count));
 }
 
 fn black_out_beside_full_disks(seed: u64, full: &[ServerId], rebooted: u16) {

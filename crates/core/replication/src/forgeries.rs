@@ -218,7 +218,7 @@ impl Group {
             Ballot::Transfer,
             Ballot::UnansweredPreVote,
         ];
-        let body = match self.rng.random_range(0..13) {
+        let body = match self.rng.random_range(0..15) {
             0 => Body::VoteRequest {
                 ballot: *ballots.choose(&mut self.rng).unwrap(),
                 last,
@@ -245,6 +245,12 @@ impl Group {
             7 => Body::TakeOver,
             8 => Body::Superseded {
                 generation: self.near(truth.generation.into()) as u32,
+            },
+            9 => Body::PledgeRequest {
+                through: last.index,
+            },
+            10 => Body::Pledged {
+                through: last.index,
             },
             _ => Body::Append {
                 after: last,

@@ -24,6 +24,8 @@ pub enum Fault {
     Remove(usize),
     /// The process restarts, with its proof.
     Crash(usize),
+    /// It does so twice, which pushes the earlier run out of the proof.
+    CrashTwice(usize),
     /// It starts on another machine, from a copy of its disk.
     Migrate(usize),
     /// It starts on the machine that it left, where the disk still matches the proof.
@@ -60,6 +62,18 @@ impl Scenario {
                     .for_each(&mut offer);
                 continue;
             }
+            if server.lineage.is_some() && self.has_proofs() {
+                [Fault::Crash(id), Fault::Migrate(id)]
+                    .into_iter()
+                    .for_each(&mut offer);
+            }
+            if server.former_machine.is_some() {
+                offer(Fault::GoBack(id));
+            }
+            if self.start == Start::RunningWithRestarts {
+                offer(Fault::CrashTwice(id));
+                continue;
+            }
             // A reboot only lowers a server's weight, so the larger scenarios lose nothing by leaving it out.
             if self.fives.len() == 1 {
                 offer(Fault::Reboot(id));
@@ -90,19 +104,15 @@ impl Scenario {
                     });
                 }
             }
-            if server.lineage.is_some() && self.has_proofs() {
-                [Fault::Crash(id), Fault::Migrate(id)]
-                    .into_iter()
-                    .for_each(&mut offer);
-            }
-            if server.former_machine.is_some() {
-                offer(Fault::GoBack(id));
-            }
         }
     }
 
     pub fn inflict(&self, state: &mut State, fault: Fault) {
         state.faults += u8::from(self.bounds.faults.is_some() && !matches!(fault, Fault::Wake(_)));
+        self.befall(state, fault);
+    }
+
+    fn befall(&self, state: &mut State, fault: Fault) {
         match fault {
             Fault::Replace(id) => {
                 let server = &mut state.servers[id];
@@ -158,19 +168,21 @@ impl Scenario {
             }
             Fault::Remove(id) => state.servers[id].is_removed = true,
             Fault::Crash(id) => {
-                let lineage = state.servers[id].lineage;
+                let lineage = match self.flaw {
+                    Some(Flaw::AProofOutlivesAPledge) => state.servers[id].lineage,
+                    _ => state.servers[id].proof(),
+                };
                 self.restart(state, id);
                 let server = &mut state.servers[id];
                 server.lineage =
                     lineage.map(|it| it.continued_by(Incarnation(server.incarnation.into())));
             }
+            Fault::CrashTwice(id) => (0..2).for_each(|_| self.befall(state, Fault::Crash(id))),
             Fault::Migrate(id) => {
                 let Server {
-                    disk,
-                    incarnation,
-                    lineage,
-                    ..
+                    disk, incarnation, ..
                 } = state.servers[id];
+                let lineage = state.servers[id].proof();
                 state.servers[id].former_machine = lineage.map(|lineage| FormerMachine {
                     disk,
                     incarnation,
@@ -204,6 +216,7 @@ impl Scenario {
             server.is_recovered,
             server.is_named,
         ) = (None, None, false, false);
+        server.pledge = 0;
         let other = server.frozen.map_or(0, |it| it.incarnation);
         server.incarnation = server.incarnation.max(other) + u8::from(self.has_proofs());
     }

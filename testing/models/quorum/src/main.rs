@@ -1,6 +1,6 @@
 //! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
-//! empty, old and damaged disks, restarts with and without a proof, replaced machines that wake or reboot, and voters
-//! that are marked away. No committed entry may be lost.
+//! empty, old and damaged disks, restarts with and without a proof, replaced machines that wake or reboot, witnesses,
+//! and voters that are marked away. No committed entry may be lost.
 //!
 //! ```text
 //! cargo run --release -p wrenfield-model
@@ -83,6 +83,8 @@ enum Start {
     Running,
     /// The same, and each keeps a proof of its disk.
     RunningWithProofs,
+    /// The same, but the only faults are restarts, on either of two machines. So there is room for many.
+    RunningWithRestarts,
     /// As `Running`, but disks are damaged where they would otherwise be restored.
     RunningOnBadDisks,
     /// As `Running`, but a server that is restored knows it, and there is no limit on losses.
@@ -126,8 +128,12 @@ enum Flaw {
     AnyMarkExcuses,
     /// It is not waited for until its return is known to be committed.
     OnlyACommittedReturnIsAwaited,
-    /// A full voter need not save, even if it is recovered.
+    /// A full voter need neither save nor pledge, even if it is recovered.
     AnyVoterMayWitness,
+    /// Nor need one whose proof the leader's log refuses, though a log with fewer marks accepts it.
+    AWitnessMayHaveAProof,
+    /// A process that has pledged leaves a proof, so the next one counts at once.
+    AProofOutlivesAPledge,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -246,6 +252,15 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
         ),
         (
             scenario(
+                "witnesses that restart",
+                RunningWithRestarts,
+                &[first],
+                bounds(3, 1, 0, Some(6)),
+            ),
+            vec![AWitnessMayHaveAProof, AProofOutlivesAPledge],
+        ),
+        (
+            scenario(
                 "a replaced process wakes",
                 RunningOnMachinesThatFreeze,
                 &[first],
@@ -344,7 +359,9 @@ impl Scenario {
     fn has_proofs(&self) -> bool {
         matches!(
             self.start,
-            Start::RunningWithProofs | Start::RunningOnMachinesThatFreeze
+            Start::RunningWithProofs
+                | Start::RunningWithRestarts
+                | Start::RunningOnMachinesThatFreeze
         ) || self.has_joins()
     }
 

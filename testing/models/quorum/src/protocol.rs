@@ -31,7 +31,8 @@ pub enum Step {
         leader: usize,
         what: Proposal,
         followers: Set,
-        /// These have full disks. They say that they know of no later term, and save nothing, not even this one.
+        /// These have full disks. They say that they know of no later term, and save no entry. Those that an older log
+        /// could count as recovered also make a pledge.
         witnesses: Set,
     },
 }
@@ -78,7 +79,6 @@ impl Scenario {
             for what in self.proposals(state, me) {
                 let reachable = set_of(state, |it| it.disk.term <= server.disk.term);
                 let applied = server.leads.unwrap_or(0);
-                let fit = set_of(state, |it| self.may_witness(state, server, applied, it));
                 subsets(reachable, me).for_each(|followers| {
                     let step = |witnesses| Step::Replicate {
                         leader: me,
@@ -87,11 +87,14 @@ impl Scenario {
                         witnesses,
                     };
                     offer(step(0));
-                    let rest = reachable & !followers & fit;
+                    let rest = reachable & !followers;
                     let commits =
                         |witnesses| self.is_quorum_with(state, me, applied, followers, witnesses);
-                    if rest != 0 && commits(rest) && !commits(0) {
-                        offer(step(rest));
+                    if followers.count_ones() >= 3 && commits(rest) && !commits(0) {
+                        let needs_all = |of: Set| members(of).all(|it| !commits(of & !(1 << it)));
+                        (1..=rest)
+                            .filter(|&it| it & !rest == 0 && commits(it) && needs_all(it))
+                            .for_each(|it| offer(step(it)));
                     }
                 });
             }
@@ -157,8 +160,11 @@ impl Scenario {
                 let applied = state.servers[leader]
                     .leads
                     .expect("only a leader was offered this");
+                let judge = &state.servers[leader];
+                let pledgers = witnesses
+                    & !set_of(state, |it| self.needs_no_pledge(state, judge, applied, it));
                 let last = self.append(state, leader, applied, what);
-                for witness in members(witnesses) {
+                for witness in members(witnesses & !pledgers) {
                     state.servers[witness].marks[usize::from(last)] = None;
                     state.servers[witness].joins &= !(1 << last);
                 }
@@ -166,6 +172,11 @@ impl Scenario {
                 for server in members(followers) {
                     let server = &mut state.servers[server];
                     (server.disk.term, server.disk.last, server.leads) = (term, last, None);
+                    server.pledge = 0;
+                }
+                for server in members(pledgers) {
+                    let server = &mut state.servers[server];
+                    (server.disk.term, server.pledge, server.leads) = (term, last, None);
                 }
                 state.servers[leader].leads = Some(applied);
                 if self.is_quorum_with(state, leader, applied, followers, witnesses) {
@@ -196,9 +207,9 @@ impl Scenario {
         [least].into_iter().chain(more).filter_map(move |applied| {
             let stage = state.entry(applied).stage;
             let willing = set_of(state, |it| {
-                it.votes_at(stage) && state.recency(it) <= state.recency(server)
+                it.votes_at(stage) && state.satisfies(server, it)
             });
-            (server.votes_at(stage) && self.is_quorum(state, candidate, applied, willing))
+            (willing >> candidate & 1 == 1 && self.is_quorum(state, candidate, applied, willing))
                 .then_some((applied, willing))
         })
     }
@@ -344,7 +355,7 @@ impl Scenario {
         counts_without(0) || removed != 0 && counts_without(removed)
     }
 
-    fn may_witness(
+    fn needs_no_pledge(
         &self,
         state: &State,
         leader: &Server,
@@ -354,6 +365,7 @@ impl Scenario {
         let (last, ours) = (leader.disk.last, Incarnation(server.incarnation.into()));
         self.flaw == Some(Flaw::AnyVoterMayWitness)
             || self.weight_in(state, leader, server) == RecoveryState::Recovering
+                && (server.lineage.is_none() || self.flaw == Some(Flaw::AWitnessMayHaveAProof))
                 && state.marks(server, last).all(|it| it.incarnation != ours)
                 && !self.is_barred(state, server, last, applied)
     }

@@ -62,6 +62,8 @@ pub struct Server {
     pub joins: u16,
     /// What the proof in its machine's memory says.
     pub lineage: Option<Lineage>,
+    /// An entry that it lacks, and has pledged to vote as if it held. It is only in memory.
+    pub pledge: EntryId,
     /// The machine that it ran on before, which still has its disk and its proof.
     pub former_machine: Option<FormerMachine>,
     /// Another process of the same server, which is out of touch for now.
@@ -94,6 +96,7 @@ pub struct Process {
     pub is_recovered: bool,
     pub incarnation: u8,
     pub lineage: Option<Lineage>,
+    pub pledge: EntryId,
     pub loss: Option<Loss>,
 }
 
@@ -122,6 +125,12 @@ impl State {
     /// Raft's order of logs. Entries of one term have one author, so their ids rise as indexes do.
     pub fn recency(&self, server: &Server) -> (u8, EntryId) {
         (self.entry(server.disk.last).term, server.disk.last)
+    }
+
+    /// Whether the log of `candidate` has all that `voter` holds or has pledged.
+    pub fn satisfies(&self, candidate: &Server, voter: &Server) -> bool {
+        let pledge = (self.entry(voter.pledge).term, voter.pledge);
+        self.recency(candidate) >= self.recency(voter).max(pledge)
     }
 
     /// The marks for `server` in the log that ends at `last`, newest first.
@@ -160,8 +169,14 @@ impl Server {
             is_recovered: replace(&mut self.is_recovered, other.is_recovered),
             incarnation: replace(&mut self.incarnation, other.incarnation),
             lineage: replace(&mut self.lineage, other.lineage),
+            pledge: replace(&mut self.pledge, other.pledge),
             loss: replace(&mut self.loss, other.loss),
         });
+    }
+
+    /// What a restart of its process would find.
+    pub fn proof(&self) -> Option<Lineage> {
+        self.lineage.filter(|_| self.pledge == 0)
     }
 
     pub fn is_among(&self, five: u8) -> bool {

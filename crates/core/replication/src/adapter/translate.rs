@@ -81,7 +81,11 @@ impl Body {
             ..of(msg_type)
         };
         Some(match self {
-            Self::Hello | Self::HeartbeatReply { .. } | Self::Superseded { .. } => return None,
+            Self::Hello
+            | Self::HeartbeatReply { .. }
+            | Self::Superseded { .. }
+            | Self::PledgeRequest { .. }
+            | Self::Pledged { .. } => return None,
             Self::VoteRequest {
                 ballot,
                 last,

@@ -45,6 +45,8 @@ pub(super) struct Leadership {
 #[derive(Default)]
 pub(super) struct Follower {
     pub testimony: Testimony,
+    /// The last of our entries that it has pledged to vote as if it held.
+    pub pledged: Index,
     /// It has shown a proof. Even if we do not accept that, a log with fewer marks may.
     pub has_resumed: bool,
     /// As it claims, unless the log shows that it has been replaced.
@@ -289,12 +291,16 @@ impl Replica {
                 follower.feed.on_ack(through, now);
                 self.count_acks();
             }
+            Body::Pledged { through } if through > follower.pledged => {
+                follower.pledged = through;
+                self.count_acks();
+            }
             Body::HeartbeatReply { round } => {
                 follower.answered_round = follower.answered_round.max(round);
                 follower.feed.on_heartbeat_reply(round, now);
                 follower.testimony.on_heartbeat_reply(round);
                 self.count_rounds();
-                if self.is_witness(from) {
+                if self.needs_no_pledge(from) {
                     self.count_acks();
                 }
                 self.resend_if_stalled(from);

@@ -116,7 +116,10 @@ impl Replica {
                     && entries.iter().all(|it| (1..=term).contains(&it.term))
             }
             Body::Heartbeat { commit, .. } => term < self.term() || commit <= last,
-            Body::Appended { through } => term != self.term() || through <= last,
+            Body::PledgeRequest { through } => through < COUNT_LIMIT,
+            Body::Appended { through } | Body::Pledged { through } => {
+                term != self.term() || through <= last
+            }
             Body::Refused { hint, .. } => hint.index < COUNT_LIMIT,
             _ => true,
         };

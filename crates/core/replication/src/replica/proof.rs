@@ -40,7 +40,7 @@ impl Replica {
         }
         let lineage = self.lineage?;
         let last = self.log().id_at(self.persisted().max(self.log().base()))?;
-        Some(Proof {
+        (!self.is_short_of_our_pledge(last)).then_some(Proof {
             lineage,
             term: self.durability.synced_term,
             last,

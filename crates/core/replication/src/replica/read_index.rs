@@ -124,6 +124,7 @@ impl Replica {
         }
         self.raft.send_heartbeats();
         self.collect();
+        self.ask_for_pledges(saved);
         // The last voter left gets no replies.
         self.count_rounds();
     }

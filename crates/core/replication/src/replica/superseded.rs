@@ -44,6 +44,7 @@ impl Replica {
             && (generation >= self.rebuffs.generation.0 || self.is_short())
             && (holders.is_empty() || holders.contains(&self.setup.me))
             && !self.rebuffs.is_contradicted
+            && !self.is_short_of_our_pledge(self.last_entry())
     }
 
     /// Every empty disk of a restored group is given the log's first checkpoint, however long ago that was made.

@@ -2,7 +2,7 @@
 
 use directory::ServerId;
 
-use crate::bench::{ALL, Bench};
+use crate::bench::{ALL, Bench, Server};
 use crate::replaced::{commits, reboot};
 
 /// Server 1 leads for a few ticks, and hears `savers` and the witness.
@@ -34,7 +34,7 @@ fn after_a_blackout_four_commit_with_the_word_of_the_fifth_and_not_without() {
 
 /// It could go on without the entry, with the former machines of servers 2 and 3.
 #[test]
-fn a_recovered_voter_is_no_witness() {
+fn without_a_pledge_a_recovered_voter_is_no_witness() {
     let mut bench = Bench::founded();
     reboot(&mut bench, &[2, 3]);
     expect_no_commit(bench);
@@ -57,4 +57,96 @@ fn expect_no_commit(mut bench: Bench) {
     (0..3).for_each(|_| lead(&mut bench, &[2, 3, 4]));
     assert!(bench.leads(1));
     assert!(bench.server(1).applied.is_empty());
+}
+
+/// Servers 2 and 3 start on other machines, from snapshots. Returns the first machines, which are frozen.
+fn move_2_and_3(bench: &mut Bench) -> [Server; 2] {
+    [2, 3].map(|id| {
+        let frozen = bench.replace(id);
+        bench.start(id, frozen.log.clone());
+        frozen
+    })
+}
+
+fn commits_beside_the_witness(bench: &mut Bench) -> bool {
+    bench.propose(1, "acknowledged");
+    (0..3).for_each(|_| lead(bench, &[2, 3, 4]));
+    bench.server(1).applied == ["acknowledged"]
+}
+
+/// The frozen machines wake, and hear only each other and server 5.
+fn elects_a_stale_log(bench: &mut Bench, frozen: [Server; 2]) -> bool {
+    for (id, machine) in [2, 3].into_iter().zip(frozen) {
+        *bench.server(id) = machine;
+    }
+    [2, 3, 2, 3].into_iter().any(|candidate| {
+        (0..4).for_each(|_| bench.forget_leader(&[2, 3, 5]));
+        bench.elect(candidate, &[2, 3, 5]);
+        bench.leads(candidate)
+    }) || (0..20).any(|_| {
+        bench.forget_leader(&[2, 3]);
+        bench.lose_mail();
+        bench.work(5, &[2, 3]);
+        bench.leads(5)
+    })
+}
+
+/// The third restart pushes the first out of its proof. So the leader's log, which marks that run, refuses the proof,
+/// and the frozen machines' logs accept it.
+#[test]
+fn a_witness_whose_process_has_restarted_three_times_loses_no_entry() {
+    for allows_pledges in [false, true] {
+        let mut bench = Bench::founded();
+        if allows_pledges {
+            bench.server(1).replica.allow_pledges();
+        }
+        let frozen = move_2_and_3(&mut bench);
+        bench.resume(5, bench.machine(5));
+        let entries = bench.server(1).log.entries.len();
+        while bench.server(1).log.entries.len() == entries {
+            (0..4).for_each(|_| bench.round_trip(1, &[4, 5]));
+            bench.tick(1, 1);
+        }
+        bench.lose_mail();
+        (0..2).for_each(|_| bench.resume(5, bench.machine(5)));
+
+        let is_acknowledged = commits_beside_the_witness(&mut bench);
+        let is_elected = elects_a_stale_log(&mut bench, frozen);
+        assert_eq!(
+            (is_acknowledged, is_elected),
+            (allows_pledges, !allows_pledges)
+        );
+    }
+}
+
+fn pledged() -> (Bench, [Server; 2]) {
+    let mut bench = Bench::founded();
+    bench.server(1).replica.allow_pledges();
+    let frozen = move_2_and_3(&mut bench);
+    assert!(commits_beside_the_witness(&mut bench));
+    (bench, frozen)
+}
+
+#[test]
+fn a_recovered_witness_keeps_its_pledge() {
+    let (mut bench, frozen) = pledged();
+    assert!(bench.status(5).recovered);
+    assert!(!elects_a_stale_log(&mut bench, frozen));
+}
+
+#[test]
+fn so_does_the_next_process_on_its_machine() {
+    let (mut bench, frozen) = pledged();
+    bench.resume(5, bench.machine(5));
+    assert!(!elects_a_stale_log(&mut bench, frozen));
+}
+
+#[test]
+fn it_still_stands_in_for_two_others_and_leaves_a_proof_once_it_has_caught_up() {
+    let (mut bench, _) = pledged();
+    bench.forget_leader(&[3, 5]);
+    bench.elect(2, &[3, 5]);
+    bench.work(2, &[3, 5]);
+    assert!(commits(&mut bench, 2, &[3, 5], "with room"));
+    assert!(bench.machine(5).1.is_some());
 }

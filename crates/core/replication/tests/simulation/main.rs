@@ -76,6 +76,17 @@ fn nor_do_they_when_voters_with_full_disks_are_witnesses() {
 }
 
 #[test]
+fn nor_do_they_when_witnesses_make_pledges() {
+    let seen = run_seeds(|seed, trace| {
+        let mut world = World::new(seed);
+        (world.trace, world.disks_fill_until, world.allows_pledges) = (trace, secs(40), true);
+        (world.machines_freeze, world.ambushes_returns) = (seed % 4 == 1, seed % 4 == 2);
+        run_in(world)
+    });
+    assert!(seen.contains_key("no room for entries") || is_replay());
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     assert_eq!(run(1, false), run(1, false));
 }

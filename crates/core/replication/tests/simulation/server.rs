@@ -202,6 +202,7 @@ impl World {
                 .collect();
             self.bootstrapped = initial_voters.unwrap_or_default();
         }
+        let full_disks = self.full_disks();
         let (now, target, applied) = (self.now, self.target(), self.checker.applied);
         let process = self.servers.get_mut(&me).unwrap().process.as_mut().unwrap();
         // Word of a removal takes about a second to reach each server.
@@ -217,14 +218,10 @@ impl World {
         }
         // The operator's command is repeated for ever.
         process.replica.bootstrap(&self.bootstrapped);
-        let turn = self.seed + now.as_secs() / 7;
-        let is_full = |id: &ServerId| {
-            now < self.disks_fill_until
-                && (turn + u64::from(id.0)).is_multiple_of(3 + self.seed % 3)
-        };
-        process
-            .replica
-            .note_full_disks(SERVERS.into_iter().filter(is_full));
+        process.replica.note_full_disks(full_disks);
+        if self.allows_pledges {
+            process.replica.allow_pledges();
+        }
         process.replica.tick(now);
         // As if no other voter heard it, so that marks are often mistaken.
         process.replica.mark_any_absentee(|_, _| false);
@@ -254,6 +251,10 @@ impl World {
         for (to, message) in out.messages {
             if message.has_entries() && self.process(me).replica.needs_only_the_word_of(to) {
                 self.checker.saw("witness");
+                continue;
+            }
+            if message.has_entries() && self.allows_pledges && self.full_disks().contains(&to) {
+                self.checker.saw("no room for entries");
                 continue;
             }
             self.transmit(me, to, &message);
@@ -383,5 +384,14 @@ impl World {
 
     pub fn process(&mut self, id: ServerId) -> &mut Process {
         self.server(id).process.as_mut().unwrap()
+    }
+
+    fn full_disks(&self) -> Vec<ServerId> {
+        let turn = self.seed + self.now.as_secs() / 7;
+        let is_full = |id: &ServerId| {
+            self.now < self.disks_fill_until
+                && (turn + u64::from(id.0)).is_multiple_of(3 + self.seed % 3)
+        };
+        SERVERS.into_iter().filter(is_full).collect()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{DiskUsage, LogId};
+use directory::{DiskLevel, DiskUsage, LogId};
 use keys::WrappedSecret;
 
 use super::Server;
@@ -97,6 +97,7 @@ impl Server {
         }
         let level = usage.space.level_after(self.cx.disk_levels.of(self.cx.me));
         self.cx.disk_levels.set(self.cx.me, level);
+        self.cx.disk.space_while_full = (level == DiskLevel::Full).then_some(usage.space);
         self.disk = Some(usage);
     }
 }

@@ -143,7 +143,7 @@ impl Bench {
                         raft_group.step(
                             from,
                             message,
-                            &self.victim.cx,
+                            &mut self.victim.cx,
                             &mut self.victim.load.counters,
                         );
                         let unapplied = raft_group.replica.unapplied_proposals().count();
