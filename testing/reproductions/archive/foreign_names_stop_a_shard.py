@@ -1,5 +1,6 @@
 """Every folder of the store gets names that are not ours. After a blackout the shards must serve, an erasure must finish,
-and the group must be healthy. With `s3` the names are the empty objects by which many programs mark folders."""
+and the group must be healthy. With `s3` the names are the empty objects by which many programs mark folders,
+and keys that are no paths."""
 
 import os
 import shutil
@@ -11,7 +12,8 @@ from stores_rig import Bucket, Fleet, until
 
 def mark_folders():
     for parts in [key.split("/") for key in list(bucket.objects)]:
-        bucket.objects.update({"/".join(parts[:n]) + "/": b"" for n in range(1, len(parts))})
+        for name in "/", "//doubled", "/tab\tbed", "/../above", "/0123456789abcdef/":
+            bucket.objects.update({"/".join(parts[:n]) + name: b"" for n in range(1, len(parts))})
 
 
 def litter():

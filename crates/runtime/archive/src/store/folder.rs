@@ -115,6 +115,14 @@ impl Folder {
 }
 
 impl Opened {
+    fn folders_in(&self, within: &Key) -> Result<Vec<Key>> {
+        let names = super::names_in(&self.path.join(within.as_ref())).map_err(failure)?;
+        let folders = names.into_iter().filter(|(_, is_folder)| *is_folder);
+        folders
+            .map(|(name, _)| Ok(Key::parse(format!("{within}/{name}"))?))
+            .collect()
+    }
+
     /// Leaves out those that have been deleted.
     fn describe(&self, keys: Vec<Key>) -> io::Result<Vec<ObjectMeta>> {
         let mut objects = Vec::new();
@@ -210,10 +218,19 @@ impl ObjectStore for Folder {
         listing.try_flatten_stream().boxed()
     }
 
+    /// Likewise. It gives only the folders, which are all that we ask it for.
     async fn list_with_delimiter(&self, within: Option<&Key>) -> Result<ListResult> {
-        let list = |files: Files, it| async move { files.list_with_delimiter(Some(&it)).await };
-        self.request(&within.cloned().unwrap_or_default(), list)
-            .await
+        let within = within.cloned().unwrap_or_default();
+        let opened = self.clone().open_in_background(within.clone()).await?;
+        let list = tokio::task::spawn_blocking(move || {
+            let folders = opened.folders_in(&within)?;
+            Ok(ListResult {
+                common_prefixes: folders,
+                objects: Vec::new(),
+                extensions: Default::default(),
+            })
+        });
+        list.await?
     }
 
     /// The library would make a hard link, which is damaged or shredded together with its original.
@@ -325,6 +342,7 @@ mod tests {
         names.sort();
         assert_eq!(names, ours);
         assert_eq!(store.list("").unwrap().len(), ours.len() + 1);
+        assert_eq!(store.folders_in(FOLDER).unwrap(), ["inner"]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
 mod folder;
+mod foreign_keys;
 mod upload;
 mod versions;
 
@@ -714,6 +715,20 @@ fn unmarked(mark: &str) -> String {
 
 fn names_under(folder: &Path) -> io::Result<Vec<String>> {
     let mut names = Vec::new();
+    for (name, is_folder) in names_in(folder)? {
+        if is_folder {
+            let within = names_under(&folder.join(&name))?;
+            names.extend(within.iter().map(|it| format!("{name}/{it}")));
+        } else if !name.contains('#') {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}
+
+/// Each with whether it is a folder.
+fn names_in(folder: &Path) -> io::Result<Vec<(String, bool)>> {
+    let mut names = Vec::new();
     // All are read before any is looked into, so that they are as of one moment.
     let entries = Vec::from_iter(unless_gone(fs::read_dir(folder))?.into_iter().flatten());
     for entry in entries {
@@ -724,12 +739,9 @@ fn names_under(folder: &Path) -> io::Result<Vec<String>> {
             continue;
         };
         let kind = unless_gone(entry.file_type())?;
-        if kind.is_some_and(|it| it.is_dir() || it.is_symlink() && entry.path().is_dir()) {
-            let within = names_under(&entry.path())?;
-            names.extend(within.iter().map(|it| format!("{name}/{it}")));
-        } else if !name.contains('#') {
-            names.push(name);
-        }
+        let is_folder =
+            kind.is_some_and(|it| it.is_dir() || it.is_symlink() && entry.path().is_dir());
+        names.push((name, is_folder));
     }
     Ok(names)
 }
@@ -791,6 +803,7 @@ fn connect(
     let client = |key| AmazonS3ConfigKey::Client(key);
     let mut builder = credentials::configure(credentials)?
         .with_bucket_name(bucket)
+        .with_http_connector(foreign_keys::WithoutForeignKeys)
         // Our callers try again themselves, and set the deadlines.
         .with_retry(RetryConfig {
             max_retries: 1,

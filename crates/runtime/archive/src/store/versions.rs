@@ -17,7 +17,7 @@ use object_store::{
 };
 use serde::Deserialize;
 
-use super::{Store, TRANSFER_TIMEOUT};
+use super::{Store, TRANSFER_TIMEOUT, foreign_keys::could_be_ours};
 use crate::Error;
 
 /// Those that decide whether, and by what way, the store is reached.
@@ -88,7 +88,8 @@ impl Store {
             let earlier = page
                 .version
                 .into_iter()
-                .filter(|it| !it.is_latest && it.key.starts_with(&wanted));
+                .filter(|it| !it.is_latest && it.key.starts_with(&wanted))
+                .filter(|it| could_be_ours(&it.key));
             found.extend(earlier.filter_map(|it| {
                 let name = it.key.strip_prefix(&prefix)?.into();
                 let (key, id) = (it.key, it.version_id);
