@@ -57,7 +57,18 @@ fn a_session_outlives_the_server_that_ran_its_handshake() {
 
 #[test]
 fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour() {
-    let mut world = running(Shape::calm(10, 5, 8));
+    cut_off_from_a_far_shard(Shape::calm(10, 5, 8), false);
+}
+
+/// Bug 810.
+#[test]
+fn if_its_whole_site_reaches_none_it_goes_through_another_site() {
+    cut_off_from_a_far_shard(Shape::calm(10, 1, 8), true);
+    cut_off_from_a_far_shard(Shape::calm(10, 3, 8), true);
+}
+
+fn cut_off_from_a_far_shard(shape: Shape, is_the_whole_site: bool) {
+    let mut world = running(shape);
     let site_of = |server| world.directory().layout.members[&server].site;
     let is_far = |&vehicle: &usize| {
         let receiver = world.route_of(vehicle).unwrap();
@@ -72,8 +83,11 @@ fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour(
         world.shard_servers(vehicle),
     );
 
+    let mut from = world.servers();
+    from.retain(|&it| it == receiver || is_the_whole_site && site_of(it) == site_of(receiver));
+
     world.inflict(Fault::Partition {
-        from: vec![receiver],
+        from,
         to,
         lasts: seconds(40),
         one_way: false,

@@ -51,7 +51,7 @@ struct Route {
     avoided: Option<(ServerId, Duration)>,
     /// How many replicas have been given up on since the last answer, or the last neighbour.
     given_up: usize,
-    /// A server of our own site that is being asked in place of `to`, and since when.
+    /// A server, usually of our own site, that is being asked in place of `to`, and since when.
     neighbour: Option<(ServerId, Duration)>,
 
     /// The last that we heard of.

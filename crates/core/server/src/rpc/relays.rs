@@ -36,6 +36,12 @@ impl Relays {
         self.heard_directly.insert(from, now);
     }
 
+    /// The peers that have lately sent a frame.
+    pub fn in_touch(&self, now: Duration) -> impl Iterator<Item = ServerId> {
+        let heard = self.heard_directly.iter();
+        heard.filter_map(move |(&peer, &at)| (now < at + SILENCE).then_some(peer))
+    }
+
     pub fn on_relayed(&mut self, log: LogId, from: ServerId, now: Duration) {
         self.heard_by_relay
             .retain(|_, at| now < *at + RETURN_ROUTE_LASTS);
