@@ -20,7 +20,7 @@ from pasts import failovers, former, restarts
 from regions import new_region, regions
 from splits import split_blackouts, split_failovers, split_history, split_keys, split_surge
 from stuck import all_hung, hung, squeezed
-from unsafe_recoveries import lost_coded, lost_cold, lost_fresh, lost_twice
+from unsafe_recoveries import lost_coded, lost_cold, lost_fresh, lost_fresh_settled, lost_twice
 
 
 def routes(found, dice):
@@ -288,7 +288,7 @@ SCENARIOS = {
         *(surge, saturated, bursts, flood, flood_archive),
         *(roots, blackouts, tickets, hung, all_hung, squeezed, safe_to),
         *(flipped, truncated, deleted, running, moving, revived, revived_former, three_damaged),
-        *(flushes, lost_twice, lost_cold, lost_fresh, lost_coded),
+        *(flushes, lost_twice, lost_cold, lost_fresh, lost_fresh_settled, lost_coded),
         *(coded, archive, full, former, restarts, failovers, credentials, replaced),
         *(disks, damage, chaos, schedule, rekeys, members, routes, hostile, spray, advice),
     )

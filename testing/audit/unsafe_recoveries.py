@@ -78,7 +78,12 @@ def lost_cold(found, dice):
     carry_on(stage, stage.hoarders[0])
 
 
-def lost_fresh(found, dice):
+def lost_fresh_settled(found, dice):
+    """As lost_fresh, but a voter's return is saved before two more are cut off, so bug 813 cannot stop it."""
+    lost_fresh(found, dice, is_settled=True)
+
+
+def lost_fresh(found, dice, is_settled=False):
     """Only the lost know of a fresh rekey, whose handshake key the vehicles have already stored."""
     stage = found([2, 2, 1], **FLEET)
     faults, group = stage.faults, stage.group
@@ -88,7 +93,9 @@ def lost_fresh(found, dice):
     faults.cut_off(lost[0])
     stage.expect_progress("with a server cut off")
     safe_until = time.monotonic()
-    stage.recover()  # A voter that was marked away counts only once three others have saved its return.
+    faults.heal()
+    if is_settled:
+        stage.recover()
     faults.cut_off(first, second)
     stage.rekey(fresh=True, through=lost[0])
     wait_until(

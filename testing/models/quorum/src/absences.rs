@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The voter that the second five leaves out.
-const ABSENT: usize = 4;
+pub const ABSENT: usize = 4;
 /// Two voters that fail together. The first leads.
 const SITE: Set = 0b11;
 
@@ -28,6 +28,7 @@ impl Scenario {
         let own = server.lineage.map_or(0, |it| it.root().index);
         let committed = match self.flaw {
             Some(Flaw::AwayIsNotBarred) => return false,
+            Some(Flaw::OnlyARestartedVoterIsBarred) if server.incarnation == 0 => return false,
             Some(Flaw::AnyReturnLiftsTheBar) => last.into(),
             _ => own.max(applied.into()),
         };
@@ -94,6 +95,35 @@ impl Scenario {
             })
         };
         (can_elect(present), can_elect(everyone & !SITE))
+    }
+
+    /// Whether two histories leave every server but the absent one in the same state, though only one of them has
+    /// committed an entry that they all lack. Then no rule can go on in the first and wait in the second.
+    ///
+    /// In the first, two voters reboot. In the second they commit with the absent voter, as it would take to fix bug
+    /// 813, and go back to their earlier disks. Server 0 must lead in `state`.
+    pub fn confuses_a_reboot_with_a_loss(&self, mut state: State, before: Proposal) -> bool {
+        let step = |what, followers| Step::Replicate {
+            leader: 0,
+            what,
+            followers,
+            witnesses: 0,
+        };
+        self.take(&mut state, step(before, 0b1111));
+        let (mut rebooted, mut lost) = (state.clone(), state);
+        self.take(&mut lost, step(Proposal::Report, SITE | 1 << ABSENT));
+        for id in members(SITE) {
+            self.inflict(&mut rebooted, Fault::Reboot(id));
+            self.inflict(&mut lost, Fault::Restore(id, rebooted.committed));
+        }
+        let seen_in = |state: &State| {
+            let mut servers = state.servers.clone();
+            servers.remove(ABSENT);
+            Vec::from_iter(servers.into_iter().map(|it| Server { loss: None, ..it }))
+        };
+        seen_in(&rebooted) == seen_in(&lost)
+            && lost.committed > rebooted.committed
+            && self.is_within_the_limit(&lost)
     }
 }
 

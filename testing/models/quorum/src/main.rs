@@ -120,6 +120,8 @@ enum Flaw {
     EveryMarkIsForANewDisk,
     /// A voter that is away is not waited for, and still counts if it turns up.
     AwayIsNotBarred,
+    /// It counts if its process has never stopped.
+    OnlyARestartedVoterIsBarred,
     /// It counts until the mark that it is away is known to be committed.
     OnlyACommittedMarkBars,
     /// It counts once the log has its return, even if that is not committed.
@@ -341,7 +343,7 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 &[first],
                 bounds(3, 0, 0, Some(3)),
             ),
-            vec![AwayIsNotBarred],
+            vec![AwayIsNotBarred, OnlyARestartedVoterIsBarred],
         ),
         (
             with_absences(
@@ -530,6 +532,19 @@ fn compare_ways(mut scenario: Scenario) -> bool {
     !outcomes.contains(&false)
 }
 
+/// Whether five voters must choose between the two things that [`compare_ways`] asks for, whatever their rule.
+fn no_rule_gives_both(mut scenario: Scenario) -> bool {
+    (scenario.marks_away, scenario.flaw) = (true, Some(Flaw::AwayIsNotBarred));
+    let holds = [Proposal::Report, Proposal::MarkAway(absences::ABSENT)]
+        .into_iter()
+        .all(|it| scenario.confuses_a_reboot_with_a_loss(scenario.init_states().remove(0), it));
+    println!(
+        "{} if an absent voter may commit with two others, their reboot looks like a loss",
+        if holds { "ok    " } else { "FAILED" },
+    );
+    holds
+}
+
 fn main() -> ExitCode {
     let (options, mut all_pass) = (Options::parse(), true);
     for (scenario, flaws) in scenarios()
@@ -538,6 +553,7 @@ fn main() -> ExitCode {
     {
         if scenario.name == VOTES_MOVE {
             all_pass &= compare_ways(scenario.clone());
+            all_pass &= no_rule_gives_both(scenario.clone());
         }
         for flaw in [None].into_iter().chain(flaws.into_iter().map(Some)) {
             let bounds = Bounds {
