@@ -9,7 +9,7 @@ There were three causes, and each is fixed by itself.
 
 | Cause | Fix |
 |---|---|
-| Any one answer counted as a survey | `sign_again` takes an `orders::Current`. That needs the directory of the control group's leader, or else an answer from every server. `root roll` and `root retire` wait for one |
+| Any one answer counted as a survey | `sign_again` takes an `orders::Current`. That needs an answer from every server. The control leader's word was enough at first, which was [bug 1133](bug-1133-a-roll-undoes-a-silent-servers-revocation.md). `root roll` and `root retire` wait for one |
 | A confirmed claim that only the folder had became a reservation | That now happens only if the group has been restored, or has reserved or reassigned the prefix |
 | A server discarded an added root that had no claim and no listing | It keeps any replica that has a report, applied or not, whether it is running or only on disk |
 
@@ -23,7 +23,10 @@ A thief can leave the control group with no leader, and keep a server silent. `-
 The other commands that sign were read too. `recover`, `unsafe-recover` and `upgrade --finalise` need every server, a claim needs two thirds of them, and the control group checks each mandate against the present one.
 `rekey --fresh` and `credential issue` only add to what the group has.
 
-The cost is that a roll no longer begins while the control group has no leader and a server is silent. It could not finish then anyway. What is signed between the survey and the order is still lost.
+The cost is that a roll no longer begins while the control group has no leader and a server is silent. It could not finish then anyway.
+
+What was signed between the survey and the order was still lost, and a question could make that minutes. The roll now surveys again just before its order. That leaves the time of one call, and only if two operators act at once.
+To close that, every server would have to stop taking the old root's statements before the survey, and so a failed roll would leave nobody able to revoke. `commands/roll_undoes_a_revocation_made_meanwhile.py` shows both, and its case `late` is open.
 
 Four storms of nineteen now roll and retire the root beside stale, empty and cut-off servers, with the commands' own planners. The scripted tests are `a_new_root_signs_nothing_on_the_word_of_a_majority_that_is_stale_or_empty`,
 `a_root_that_the_directory_leaves_out_keeps_its_reports`, and the cases `commands/roll_beside_one_stale_server_*.py` and `commands/roll_goes_on_without_servers_that_are_named.py`.

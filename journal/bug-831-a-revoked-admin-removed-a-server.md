@@ -11,4 +11,4 @@ The cost is that the last site left cannot remove anyone. It has too few servers
 
 One test in `unsafe_recovery.rs` made its three removals at servers that were alone. It now makes them at pairs, and checks the same.
 
-The case is `commands/a_revoked_admin_removes_a_server.py`.
+The case is `commands/a_revoked_admin_removes_a_server.py`, which is open with `two-sites`.

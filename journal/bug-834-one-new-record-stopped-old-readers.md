@@ -9,4 +9,4 @@ The client now sends `wrenfield-group-version` with that call. A reader that loo
 The cost is that the client of b816d14c looks the same. With a reader's credentials, its `credential list` and `placement` lack those records until it is upgraded. The `status` of 0.1.0 still fails once a zone is named:
 to hide zones there would make the `status` of b816d14c misjudge what the group survives.
 
-The case is `released/one_new_credential_stops_every_old_reader.py`, with and without `--zone`.
+The case is `released/one_new_credential_stops_every_old_reader.py`, with and without `--zone`. With `--status` too it is open.

@@ -98,7 +98,9 @@ def roots(found, dice):
         faults.back_up(*group.servers)
         away, other = dice.sample(group.servers, 2)
         faults.kill(away)
-        new_series(stage, number, "roll", group.dir / "successor" / f"root-{number}.key")
+        new_series(
+            stage, number, "roll", group.dir / "successor" / f"root-{number}.key", "--without", away.id
+        )
         faults.black_out_and_read_disks()
         faults.roll_back(away, other)
         outlast_the_old_keys(stage)

@@ -5,7 +5,7 @@ credential issue sender me`. The follower exits, and 0.1.0's `feed`, `export` an
 cannot parse `/v1/directory`. Revoking the sender does not help, because its record stays for good. Neither the upgrade's steps nor
 the changelog's table tells readers of the feed or of exports to upgrade.
 
-With --zone the operator names a zone instead, which also stops `status`. With --control an ordinary reader is issued.
+With --zone the operator names a zone instead, and --status tries that command too. With --control an ordinary reader is issued.
 """
 
 import subprocess as sp
@@ -33,6 +33,7 @@ reader = "--credentials", f"{g.dir}/reader", "--api", g.addresses(1)[2]
 
 def failures(round):
     calls = [("feed",), ("export", f"{g.root}/{round}.parquet"), ("vehicles",)]
+    calls += [("status",)] * ("--status" in sys.argv)
     return [
         it[0] for it in calls if g.say(*it, *reader, binary=old, dir=f"{g.root}/none", most=200).returncode
     ]

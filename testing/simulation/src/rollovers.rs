@@ -66,6 +66,8 @@ impl World {
 
     fn current_survey(&self, unreached: &BTreeSet<ServerId>) -> Result<Current> {
         let (roster, mut calls) = (self.roster(), Calls::but_for(self, unreached | &self.gone));
-        Current::take(&FolderCopy(self, &roster), &mut calls, &BTreeSet::new())
+        let mut without = self.gone.clone();
+        without.extend(self.network.withheld.as_ref().map(|it| it.0));
+        Current::take(&FolderCopy(self, &roster), &mut calls, &without)
     }
 }

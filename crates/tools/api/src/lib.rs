@@ -47,6 +47,7 @@ pub use types::{
     Cursor, Dropped, ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus,
     InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal,
     Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
+    WorkshopRefusal,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

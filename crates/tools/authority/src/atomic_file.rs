@@ -39,6 +39,11 @@ impl AtomicFile {
         })
     }
 
+    /// What a process that ended now would leave behind.
+    pub fn hidden_name(&self) -> Option<&Path> {
+        self.draft.as_deref()
+    }
+
     /// After this, committing needs no more room on the disk.
     pub fn sync(&mut self) -> Result<(), Error> {
         self.sync_contents()?;

@@ -3,11 +3,11 @@
 use api::Registration;
 use directory::SiteId;
 use rayon::prelude::*;
-use wire::{PublicKey, Secret, SessionId};
+use wire::{PublicKey, SessionId};
 use zeroize::Zeroizing;
 
 use crate::{
-    Enroller, Error, Name, Paths,
+    Enroller, Error, Name, NewKey, Paths,
     enroller::check_public_key,
     files,
     ledger::{About, Ledger},
@@ -63,7 +63,14 @@ impl Batch {
             sessions.push(session.ok_or_else(|| Error::SessionTaken(name.clone(), first))?);
         }
         let enrolled: Vec<_> = (applicants.par_iter().zip(sessions))
-            .map(|(it, session)| certify(enroller, &it.name, session, it.public_key))
+            .map(|(it, session)| {
+                certify(
+                    enroller,
+                    &it.name,
+                    session,
+                    NewKey::given_or_random(it.public_key),
+                )
+            })
             .collect();
         for (Applicant { name, .. }, Enrolled { registration, .. }) in
             applicants.iter().zip(&enrolled)
@@ -99,11 +106,11 @@ impl Batch {
         mut self,
         paths: &Paths,
         (name, session): (&Name, SessionId),
-        public_key: Option<PublicKey>,
+        key: NewKey,
         tell_group: impl FnOnce(PublicKey) -> Result<u8, E>,
     ) -> Result<(), E> {
         self.ledger.read(About::Word(name))?;
-        let enrolled = self.certify(name, session, public_key)?;
+        let enrolled = self.certify(name, session, key)?;
         let replacements = tell_group(enrolled.registration.public_key)?;
         self.ledger.record_key(
             name.as_str(),
@@ -116,14 +123,11 @@ impl Batch {
     }
 
     /// Certifies a new key for a vehicle's session, and records nothing.
-    pub fn certify(
-        &self,
-        name: &Name,
-        session: SessionId,
-        public_key: Option<PublicKey>,
-    ) -> Result<Enrolled, Error> {
-        check_public_key(name, public_key)?;
-        Ok(certify(&self.enroller, name, session, public_key))
+    pub fn certify(&self, name: &Name, session: SessionId, key: NewKey) -> Result<Enrolled, Error> {
+        if let NewKey::Given(public_key) = key {
+            check_public_key(name, Some(public_key))?;
+        }
+        Ok(certify(&self.enroller, name, session, key))
     }
 
     /// Records the keys that the group has given these vehicles, each with the group's count of its replacements.
@@ -169,19 +173,14 @@ impl Enrolled {
     }
 }
 
-fn certify(
-    enroller: &Enroller,
-    name: &Name,
-    session: SessionId,
-    public_key: Option<PublicKey>,
-) -> Enrolled {
-    let (public_key, credentials) = match public_key {
-        Some(public) => (
+fn certify(enroller: &Enroller, name: &Name, session: SessionId, key: NewKey) -> Enrolled {
+    let (public_key, credentials) = match key {
+        NewKey::Given(public) => (
             public,
             serde_json::to_string(&enroller.certify(session, public)),
         ),
-        None => {
-            let credentials = enroller.credentials(session, Secret::random(&mut rand::rng()));
+        NewKey::Made(secret) => {
+            let credentials = enroller.credentials(session, secret);
             (
                 credentials.certificate.public,
                 serde_json::to_string(&credentials),

@@ -5,7 +5,7 @@
 
 use std::{fs::File, io::Read, path::Path};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use csv::StringRecord;
 
 use crate::text;
@@ -82,8 +82,8 @@ fn rows_of<const N: usize, T>(
         )
     })?;
     check_quotes(&text, separator)?;
-    let mut records = records(separator).skip(above);
-    let header = records.next().expect("it has been found");
+    let header = records(separator).nth(above).expect("it has been found");
+    let below = || records(separator).skip(above + 1);
     if above > 0 {
         eprintln!(
             "note: the header is row {}, and what is above it is not read",
@@ -91,6 +91,19 @@ fn rows_of<const N: usize, T>(
         );
     }
     let places = places_in(&header, columns)?;
+    // A title such as `Name:,Acme` passes for the header, and then the wrong column would be read.
+    let has_it_elsewhere = |record: &StringRecord| {
+        let mut cells = record.iter().enumerate();
+        cells.any(|(place, cell)| Some(place) != places[0] && is_heading(cell, columns[0]))
+    };
+    if let Some(rival) = below().take(MAX_ROWS_ABOVE_HEADER).find(has_it_elsewhere) {
+        bail!(
+            "rows {} and {} both have a heading `{}`; delete the one that is not the header",
+            number_of(&header),
+            number_of(&rival),
+            columns[0]
+        );
+    }
     let mut row = |record: &StringRecord| {
         ensure!(
             record.iter().skip(header.len()).all(str::is_empty),
@@ -99,7 +112,7 @@ fn rows_of<const N: usize, T>(
         );
         parse(places.map(|place| record.get(place?).filter(|it| !it.is_empty())))
     };
-    records
+    below()
         .map(|it| row(&it).with_context(|| format!("row {}", number_of(&it))))
         .collect()
 }
@@ -166,7 +179,7 @@ fn places_in<const N: usize>(
     Ok(places)
 }
 
-fn is_heading(cell: &str, column: &str) -> bool {
+pub fn is_heading(cell: &str, column: &str) -> bool {
     let letters = |text: &str| text.replace(|it: char| !it.is_alphanumeric(), "");
     letters(cell).eq_ignore_ascii_case(&letters(column))
 }
@@ -229,6 +242,7 @@ mod tests {
                 "row 2: a cell begins with a quote",
             ),
             ("name,\"note\nvan,\n", "row 1: a cell begins with a quote"),
+            ("Name:,Acme\nPlate,Name\nAB12,van\n", "rows 1 and 2 both"),
             ("PK\x03\x04name", "save it as CSV"),
         ] {
             let said = read(file.as_bytes()).unwrap_err();

@@ -16,9 +16,8 @@ pub struct Current(Survey);
 pub struct Unheard(Vec<ServerId>);
 
 impl Current {
-    /// Needs the word of the control group's leader. A thief may have left it with none, so it is also enough that every
-    /// server answers which is on record or holds that log, but for those that the operator goes `without`.
-    /// Otherwise it fails with [`Unheard`].
+    /// Needs an answer from every server, but for those that the operator goes `without`. The control group's word is not
+    /// enough, since a credential is revoked once any one server has the record. Otherwise it fails with [`Unheard`].
     pub fn take(
         folder: &impl Folder,
         group: &mut impl Servers,
@@ -26,19 +25,40 @@ impl Current {
     ) -> anyhow::Result<Self> {
         let (mut survey, roster) = (Survey::take(folder, group)?, folder.roster()?);
         let is_a_member = |id: &ServerId| !roster.retired.contains(id) && !survey.has_removed(*id);
-        let control = survey.latest().layout.placement(LogId::Control);
-        let mut needed = BTreeSet::from_iter(roster.in_service().into_keys());
-        needed.extend(control.into_iter().flat_map(|it| &it.holders));
-        needed.retain(|id| is_a_member(id) && !survey.has_heard(*id) && !without.contains(id));
-        if needed.is_empty() {
-            return Ok(Self(survey));
+        let layout = &survey.latest().layout;
+        let mut unheard = BTreeSet::from_iter(roster.in_service().into_keys());
+        unheard.extend(
+            layout
+                .placement(LogId::Control)
+                .into_iter()
+                .flat_map(|it| &it.holders),
+        );
+        // A thief could list new ones faster than the operator can name them.
+        if without.is_empty() {
+            unheard.extend(layout.in_service().into_keys());
         }
-        let confirmed = group
-            .confirmed_directory()
-            .filter(|(leader, _)| is_a_member(leader));
-        match confirmed.is_some_and(|(_, directory)| survey.include(directory)) {
-            true => Ok(Self(survey)),
-            false => Err(Unheard(needed.into_iter().collect()).into()),
+        unheard.retain(|id| is_a_member(id) && !survey.has_heard(*id));
+        if !unheard.is_empty()
+            && let Some((leader, confirmed)) = group.confirmed_directory()
+            && is_a_member(&leader)
+            && survey.include(confirmed.clone())
+        {
+            // Once the group is under this root, nothing that the root signs replaces anything.
+            let has_rolled = folder.verified(&confirmed.signed).root_number() > 0;
+            unheard.retain(|id| !has_rolled && confirmed.layout.has_server(*id));
+            unheard.retain(|id| !survey.of_other_histories.contains(id));
+            // The folder may have another address for one, from an `add` that never reached the group.
+            let mut theirs = confirmed.layout.in_service();
+            theirs.retain(|id, _| unheard.contains(id) && !without.contains(id));
+            for (id, directory) in group.directories(&theirs) {
+                if survey.include(directory) {
+                    unheard.remove(&id);
+                }
+            }
+        }
+        match Vec::from_iter(&unheard - without) {
+            needed if needed.is_empty() => Ok(Self(survey)),
+            needed => Err(Unheard(needed).into()),
         }
     }
 }
@@ -57,8 +77,8 @@ impl fmt::Display for Unheard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "neither the control group's leader nor {} can be reached, so those that answer may be out of date. Start \
-             them. If they are lost for good or stolen, repeat this with --without {}, which gives up every revocation, \
+            "no answer has come from {}, so the others may be out of date. Start each, or let this machine reach it. If one \
+             is lost for good or stolen, repeat this with --without {}, which gives up every revocation, \
              added site, store and recovery that only they know of",
             text::servers(&self.0),
             Vec::from_iter(self.0.iter().map(ServerId::to_string)).join(",")

@@ -43,6 +43,8 @@ pub struct Survey {
     on_record: Vec<ServerId>,
     /// Likewise for those that only a directory lists.
     listed: BTreeSet<ServerId>,
+    /// They have answered, and know nothing of this one.
+    pub(crate) of_other_histories: BTreeSet<ServerId>,
 }
 
 impl Survey {
@@ -62,7 +64,9 @@ impl Survey {
             .map(|(id, it)| (Some(*id).filter(|id| recorded.contains_key(id)), it));
         let histories = Histories::verified(folder, all.chain([(None, &first)]));
         let goes_on = |it: &PublicDirectory| histories.goes_on(it);
+        let mut of_other_histories = BTreeSet::new();
         for (id, _) in answers.extract_if(.., |_, it| !goes_on(it)) {
+            of_other_histories.insert(id);
             group.shun(Some(&members[&id]));
         }
         if !goes_on(&first) {
@@ -85,6 +89,7 @@ impl Survey {
             seen,
             on_record,
             listed,
+            of_other_histories,
         })
     }
 

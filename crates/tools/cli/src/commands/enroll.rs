@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use api::Registration;
-use authority::{Applicant, AtomicFile, Authority, Batch, Delegate, Name, Paths, PlanError};
+use authority::{
+    Applicant, AtomicFile, Authority, Batch, Delegate, Name, NewKey, Paths, PlanError,
+};
 use directory::{BlockedNames, Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -30,6 +32,8 @@ use crate::{
 
 /// Signed side by side, and then written.
 const VEHICLES_AT_A_TIME: usize = 8192;
+/// What joined files and spreadsheets leave among the names.
+const LABELS: [&str; 6] = ["name", "total", "totals", "subtotal", "grand total", "sum"];
 
 /// Enrol a vehicle, or a fleet from a CSV file. This needs the root key, or an enroller's
 ///
@@ -234,7 +238,7 @@ impl Enroll {
         authority.begin_batch()?.replace_key(
             paths,
             (name, session),
-            self.public_key,
+            NewKey::given_or_random(self.public_key),
             |public| {
                 let progress = group.ask(|server| {
                     changes.call(server, session, |it| it.replace_key(session, public))
@@ -526,8 +530,14 @@ fn enroll_fleet(
 
 fn read_csv(enroll: &Enroll, homes: &mut Homes, csv: &Path) -> anyhow::Result<Vec<Applicant>> {
     spreadsheet::read(csv, ["name", "home", "public_key"], |[name, home, key]| {
+        let name = name.context("it has no name")?;
+        ensure!(
+            !LABELS.iter().any(|it| spreadsheet::is_heading(name, it)),
+            "{name:?} looks like a header or a total, and a name is for life. Delete that row. If it really is a vehicle, \
+             enrol it by itself, with `wrenfield enroll NAME`"
+        );
         Ok(Applicant {
-            name: name.context("it has no name")?.parse()?,
+            name: name.parse()?,
             home: homes.find(home)?,
             public_key: enroll.key_in(key)?,
         })

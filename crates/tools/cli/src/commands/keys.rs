@@ -63,19 +63,20 @@ pub fn rekey_fresh(
     group: &mut Group,
     signed: Statements,
 ) -> anyhow::Result<u16> {
-    rekey_fresh_at(authority, group, signed, &BTreeMap::new())
+    let survey = Survey::take(authority, group)?;
+    rekey_fresh_at(authority, group, &survey, signed, &BTreeMap::new())
 }
 
 /// Likewise, but it is first given to each of `cut_off`, which their peers do not listen to.
 pub fn rekey_fresh_at(
     authority: &mut Authority,
     group: &mut Group,
+    survey: &Survey,
     signed: Statements,
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
-    let survey = Survey::take(authority, group)?;
     let removed = survey.removals(authority)?;
-    survey::keep_from_the_removed(&survey, authority, group)?;
+    survey::keep_from_the_removed(survey, authority, group)?;
     let rekey = FreshRekey {
         secret: authority.curing_series(&survey.signed(authority))?,
         removed,

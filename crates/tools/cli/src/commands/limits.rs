@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use api::{Identity, Name, Scope, WallTime};
+use api::{Identity, Name, Refusal, Scope, WallTime};
 use authority::Paths;
 use directory::{Layout, Limits};
 use wire::SessionId;
@@ -94,7 +94,7 @@ impl LimitFlags {
     }
 }
 
-/// A name's session is taken from the file, or else from the root's list of vehicles, or else from the group.
+/// A name's session is taken from the file, or else from the group, or else from the root's list of vehicles.
 fn read_sessions(
     file: &Path,
     paths: &Paths,
@@ -120,9 +120,19 @@ fn read_sessions(
     let ours = ledger.map(|it| authority::read_ledger(&it)).transpose()?;
     let ours = ours.into_iter().flatten().map(|it| (it.name, it.session));
     let ours = HashMap::<_, _>::from_iter(ours);
+    let mut answers = true;
     let find = |(name, session): (Name, Option<SessionId>)| {
-        if let Some(session) = session.or(ours.get(name.as_str()).copied()) {
+        if let Some(session) = session {
             return Ok(session);
+        }
+        if let Some(&listed) = ours.get(name.as_str()) {
+            let Some(group) = group.as_mut().filter(|_| answers) else {
+                return Ok(listed);
+            };
+            let checked = check_with(group, paths, &name, listed)?;
+            // Each call that fails takes seconds.
+            answers = checked.is_some();
+            return Ok(checked.unwrap_or(listed));
         }
         let group = group.as_mut().with_context(|| {
             format!(
@@ -134,6 +144,27 @@ fn read_sessions(
         found.with_context(|| format!("no vehicle is named {name}; enrol it first, or take it out"))
     };
     rows.into_iter().map(find).collect()
+}
+
+/// The list here may have a session that was enrolled offline, under a name that was taken. `None` if the group cannot say.
+fn check_with(
+    group: &mut Group,
+    paths: &Paths,
+    name: &Name,
+    listed: SessionId,
+) -> anyhow::Result<Option<SessionId>> {
+    let agrees = group.ask(|server| match server.find(name.as_str()) {
+        Err(api::Error::Refused(Refusal::AmbiguousName(_))) => Ok(false),
+        found => found.map(|it| it.is_none_or(|it| it == listed)),
+    });
+    match agrees {
+        Ok(true) => Ok(Some(listed)),
+        Ok(false) => group.look_up_by_hash(paths, name, Some(listed)),
+        Err(error) => {
+            eprintln!("note: names are taken to be the vehicles that are listed here: {error:#}");
+            Ok(None)
+        }
+    }
 }
 
 pub fn describe(limits: &Limits) -> String {

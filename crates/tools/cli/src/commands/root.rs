@@ -13,7 +13,8 @@ use api::{
     vehicles::VehiclesQuery,
 };
 use authority::{Authority, Paths};
-use directory::{LogId, Statements};
+use directory::{Credential, LogId, Statements};
+use orders::{Current, Members};
 use wire::SessionId;
 
 use super::{
@@ -270,15 +271,17 @@ impl Roll {
     fn tell_group(&self, authority: &mut Authority, paths: &Paths) -> anyhow::Result<u16> {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
-        let survey = self.without.current(authority, &mut group)?;
-        check_is_the_latest(authority, &survey.statements())?;
-        self.check_is_trusted(paths, &group, survey.latest())?;
-        // Real vehicles would follow a rollover wherever they heard of it.
-        ensure!(
-            !(Authority::is_rehearsing(paths)? && survey.latest().signed.is_still_a_copy()),
-            "it is a rehearsal, or half restored"
-        );
-        let (signed, foreign) = authority.sign_again(&survey, self.stolen)?;
+        let mut survey = self.without.current(authority, &mut group)?;
+        let (signed, cut_off) = loop {
+            let (agreed, cut_off) = self.check_survey(authority, paths, &group, &survey)?;
+            // That took seconds, or waited for the operator, and more may have been signed meanwhile.
+            survey = self.without.current(authority, &mut group)?;
+            let (signed, foreign) = authority.sign_again(&survey, self.stolen)?;
+            // A thief could go on adding records.
+            if foreign == agreed || self.stolen {
+                break (signed, cut_off);
+            }
+        };
         if let Some(allowed) = signed
             .mandate
             .as_ref()
@@ -286,6 +289,27 @@ impl Roll {
         {
             println!("{allowed}");
         }
+        authority.note_credentials(&signed.credentials)?;
+        authority.note_prefixes(&signed.prefixes)?;
+        rekey_fresh_at(authority, &mut group, &survey, signed, &cut_off)
+    }
+
+    /// Returns the group's records that were not made here, and the servers that those may have cut off.
+    fn check_survey(
+        &self,
+        authority: &Authority,
+        paths: &Paths,
+        group: &Group,
+        survey: &Current,
+    ) -> anyhow::Result<(Vec<Credential>, Members)> {
+        check_is_the_latest(authority, &survey.statements())?;
+        self.check_is_trusted(paths, group, survey.latest())?;
+        // Real vehicles would follow a rollover wherever they heard of it.
+        ensure!(
+            !(Authority::is_rehearsing(paths)? && survey.latest().signed.is_still_a_copy()),
+            "it is a rehearsal, or half restored"
+        );
+        let (_, foreign) = authority.sign_again(survey, self.stolen)?;
         let holders = text::list(foreign.iter().map(|it| &it.holder));
         let mut cut_off = Default::default();
         if self.stolen && !foreign.is_empty() {
@@ -303,7 +327,7 @@ impl Roll {
             let mut servers = authority.plan().members_in_service()?;
             servers.extend(survey.latest().layout.in_service());
             servers.retain(|id, _| !survey.has_removed(*id));
-            let refused = harm::refused_by(&kept, &group, &servers);
+            let refused = harm::refused_by(&kept, group, &servers);
             ensure!(
                 refused.is_empty(),
                 "the group has records of {holders} that were not made here, and they end the keys that {} run with. If \
@@ -315,9 +339,7 @@ impl Roll {
                  them, so revoke any that are not yours"
             );
         }
-        authority.note_credentials(&signed.credentials)?;
-        authority.note_prefixes(&signed.prefixes)?;
-        rekey_fresh_at(authority, &mut group, signed, &cut_off)
+        Ok((foreign, cut_off))
     }
 }
 

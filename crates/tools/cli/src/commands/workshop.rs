@@ -9,12 +9,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use api::{
-    Client, Identity, Refusal, Registration, WallTime,
+    Client, Identity, Refusal, Registration, WallTime, WorkshopRefusal,
     workshop::{
         MAX_IN_A_CALL, NewTracker, ReplaceQuery, Replacement, ReplacementState, ReplacementsQuery,
     },
 };
-use authority::{AtomicFile, Batch, Delegate, Name, Paths};
+use authority::{AtomicFile, Batch, Delegate, Name, NewKey, Paths, PendingKey};
 use wire::{PublicKey, SessionId};
 
 use crate::{
@@ -49,14 +49,22 @@ impl Workshop {
     ) -> anyhow::Result<()> {
         let Self { mut group, batch } = self;
         let session = find(&mut group, name)?;
-        batch.replace_key(paths, (name, session), public_key, |public_key| {
+        let (pending, key) = match public_key {
+            Some(given) => (None, NewKey::Given(given)),
+            None => PendingKey::begin(paths, name).map(|(pending, key)| (Some(pending), key))?,
+        };
+        let outcome = batch.replace_key(paths, (name, session), key, |public_key| {
             let tracker = NewTracker {
                 session,
                 public_key,
             };
             let made = replace(&mut group, &[tracker], false)?;
             anyhow::Ok(made.first().map_or(0, |it| it.key_replacements))
-        })?;
+        });
+        if let Some(pending) = pending.filter(|_| outcome.as_ref().err().is_none_or(has_ended)) {
+            pending.end()?;
+        }
+        outcome?;
         let next_step = format!(
             "Its credentials are {}, and work. Ask an admin to run `wrenfield confirm {name}`",
             paths.vehicle_credentials(name).display()
@@ -110,7 +118,11 @@ impl Workshop {
         for (name, public_key) in rows {
             let session = find(&mut self.group, name)?;
             ensure!(seen.insert(session), "{name} is listed twice");
-            enrolled.push(self.batch.certify(name, session, *public_key)?);
+            enrolled.push(self.batch.certify(
+                name,
+                session,
+                NewKey::given_or_random(*public_key),
+            )?);
         }
         let vehicles = Vec::from_iter(enrolled.iter().map(|it| it.registration.clone()));
         if out.exists() {
@@ -288,6 +300,16 @@ impl Replacements {
         }
         Ok(())
     }
+}
+
+/// Whether the key was in force once, and has been replaced since.
+fn has_ended(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(api::Error::Refused(Refusal::Workshop(
+            WorkshopRefusal::KeyEnded(_)
+        )))
+    )
 }
 
 /// Such a group has no workshops.
