@@ -256,6 +256,7 @@ paths:
                     type: [integer, "null"]
                     description: Every report acknowledged before the call lies before this position. Null if you are far behind, or the shard has split.
                   history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
+                  kept_from_ms: { type: integer, description: "That point as a position, like `read_until_ms`. It is absent if none has expired, and before group version 3." }
                   alarms: { type: integer, description: How many of the shard's vehicles say that it has lost reports. A limited reader is told only of its own that have reports in the page. It is left out if none does. }
                   perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
                   follows_loss_ms: *follows_loss

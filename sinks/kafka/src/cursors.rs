@@ -98,7 +98,8 @@ impl CursorLog<'_> {
     }
 
     /// A sink that was cut off from the brokers has missed being fenced. To take the lane again would stop its successor.
-    pub fn ensure_not_taken_from(&self, sink: &str, settings: &ClientConfig) -> anyhow::Result<()> {
+    /// Nor may it begin afresh if the topic has been emptied meanwhile.
+    pub fn ensure_is_still_with(&self, sink: &str, settings: &ClientConfig) -> anyhow::Result<()> {
         let mut settings = settings.clone();
         // An open transaction would hide all that follows it.
         settings
@@ -106,12 +107,14 @@ impl CursorLog<'_> {
             .set("isolation.level", "read_uncommitted");
         let consumer = self.consumer(settings)?;
         let (sink, mut has_seen_ours, mut is_taken) = (sink.as_bytes(), false, false);
+        let mut is_empty = true;
         loop {
             let silent = || format!("cannot read {}", self.topic);
             let record = match consumer.poll(TIMEOUT).with_context(silent)? {
                 Err(KafkaError::PartitionEOF(_)) => break,
                 record => record?,
             };
+            is_empty = false;
             if record.key() == Some(TAKEOVER_KEY.as_bytes()) {
                 let taker = record.payload().unwrap_or_default();
                 has_seen_ours |= taker == sink;
@@ -122,6 +125,13 @@ impl CursorLog<'_> {
         ensure!(
             !is_taken,
             Permanent("another sink has taken over this lane".into())
+        );
+        ensure!(
+            !is_empty,
+            Permanent(format!(
+                "{} has no cursors any more, so reports would be delivered a second time; accept the repeats with --begin-again",
+                self.topic
+            ))
         );
         Ok(())
     }

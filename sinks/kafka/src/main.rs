@@ -79,7 +79,7 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
     }
     let sink = env::var("WRENFIELD_SINK").unwrap_or_default();
     if env::var_os("WRENFIELD_SINK_HAS_HAD_LANE").is_some() {
-        log.ensure_not_taken_from(&sink, &settings)?;
+        log.ensure_is_still_with(&sink, &settings)?;
     }
     let mark = transactions.take_over(&sink)?;
     println!("ready {}", log.read_up_to(mark, &settings)?);

@@ -194,6 +194,9 @@ pub struct FeedPage {
     pub end: Option<GroupTime>,
     /// The date of the point before which reports have expired. It is 0 if none has.
     pub history_starts: WallTime,
+    /// That point itself, if any has. A date can come twice.
+    #[serde(default, with = "directory::since_v3::hint")]
+    pub kept_from: Option<GroupTime>,
     /// Of the vehicles whose reports these are, if the reader asked for them.
     pub names: Option<Box<Names>>,
     /// For a shard that has split, the server that was called adds the alarms, which its descendants have taken over.

@@ -302,6 +302,9 @@ pub struct Span {
     /// See [`Flagged::follows_loss`](crate::Flagged::follows_loss).
     #[serde(default, with = "since_v2::hint")]
     pub follows_loss: Option<WallTime>,
+    /// Some later history has been given up. The search stops there, so if the run is empty, `first` may be too high.
+    #[serde(default, with = "directory::since_v3::hint")]
+    pub precedes_loss: bool,
 }
 
 /// Consecutive reports of one session.

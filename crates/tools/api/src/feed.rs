@@ -65,6 +65,8 @@ pub struct FeedPosition {
     read_until_ms: GroupTime,
     end_ms: Option<GroupTime>,
     history_starts_ms: WallTime,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_from_ms: Option<GroupTime>,
     /// See [`Flagged`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     alarms: Option<u64>,
@@ -109,6 +111,7 @@ impl From<&FeedPage> for FeedPosition {
             read_until_ms: page.next.from,
             end_ms: page.end,
             history_starts_ms: page.history_starts,
+            kept_from_ms: page.kept_from,
             alarms: (page.flagged.as_ref().map(|it| it.alarms)).filter(|it| *it > 0),
             follows_loss_ms: page.flagged.as_ref().and_then(|it| it.follows_loss),
             perhaps_incomplete: (page.flagged.iter().flat_map(|it| &it.sessions))
@@ -180,6 +183,7 @@ pub(crate) fn decode_binary(
         children,
         end_ms,
         history_starts_ms,
+        kept_from_ms,
         alarms,
         perhaps_incomplete,
         follows_loss_ms,
@@ -194,6 +198,7 @@ pub(crate) fn decode_binary(
         children: children.map(|it| it.map(|it| it.0).into()),
         end: end_ms,
         history_starts: history_starts_ms,
+        kept_from: kept_from_ms,
         flagged: Flagged {
             alarms: alarms.unwrap_or(0),
             sessions: perhaps_incomplete.iter().map(|it| it.0).collect(),

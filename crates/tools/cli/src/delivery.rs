@@ -6,7 +6,10 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::{fd::AsFd, unix::fs::FileExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     process::{Child, Command, Stdio},
 };
 
@@ -24,6 +27,8 @@ pub enum Delivery {
     File(RotatedFile),
     /// Likewise, but it had no path that we could see, so there is none to watch.
     UnnamedFile(File),
+    /// Standard output is a file that was deleted while whoever started us held it open.
+    DeletedFile(File),
     /// A shell command is run for each batch, and confirms it by exiting with status 0.
     Command {
         line: String,
@@ -54,6 +59,12 @@ impl Delivery {
             out.write_all(b"\n")?;
         }
         let path = fs::read_link("/proc/self/fd/1").unwrap_or_default();
+        // One that never had a name is meant to be read back by whoever holds it. Linux calls it after its inode.
+        let never_had_one = path.ends_with(format!("#{} (deleted)", metadata.ino()))
+            || path.to_string_lossy().starts_with("/memfd:");
+        if metadata.nlink() == 0 && !never_had_one {
+            return Ok(Self::DeletedFile(out));
+        }
         let named = RotatedFile::already_open(out.try_clone()?, path);
         Ok(match named.is_in_place() {
             true => Self::File(named),
@@ -70,7 +81,7 @@ impl Delivery {
             _ if lines.is_empty() => Ok(()),
             Self::Stream(out) => Ok(write_whole_lines(out, lines)?),
             Self::File(out) => out.append(lines).with_context(|| unwritten(out)),
-            Self::UnnamedFile(out) => Ok(out.write_all(lines)?),
+            Self::UnnamedFile(out) | Self::DeletedFile(out) => Ok(out.write_all(lines)?),
             Self::Command { line, running } => {
                 let child = match running {
                     Some(child) => child,
@@ -87,7 +98,7 @@ impl Delivery {
     /// Ends a batch, and returns whether all that has been written is now known to have arrived.
     pub fn confirm(&mut self) -> anyhow::Result<bool> {
         match self {
-            Self::Stream(_) => return Ok(false),
+            Self::Stream(_) | Self::DeletedFile(_) => return Ok(false),
             Self::File(out) => out.sync().with_context(|| unwritten(out))?,
             Self::UnnamedFile(out) => out.sync_data().context("cannot sync the output")?,
             Self::Command { line, running } => {

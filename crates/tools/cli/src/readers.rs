@@ -3,7 +3,7 @@
 //! Reading begins at the roots. A thread that comes to a split starts one for each child, and ends.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::BTreeSet,
     io::{self, Write},
     sync::{
         Arc, Once,
@@ -15,7 +15,7 @@ use std::{
 
 use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime, feed::FeedQuery};
 use directory::{Layout, LogId};
-use wire::{SessionId, ShardId};
+use wire::ShardId;
 
 use crate::{
     group::Group,
@@ -63,7 +63,6 @@ impl Selection {
             group: group.clone(),
             until,
             skip_lost: self.skip_lost,
-            may_pass_expired: starts.may_pass_expired,
             pages: sender,
             note_of_expiry: Arc::new(Once::new()),
             note_of_alarms: Arc::new(Once::new()),
@@ -95,7 +94,6 @@ struct Reader {
     group: Group,
     until: Until,
     skip_lost: bool,
-    may_pass_expired: bool,
     pages: SyncSender<anyhow::Result<FeedPage>>,
     note_of_expiry: Arc<Once>,
     note_of_alarms: Arc<Once>,
@@ -171,20 +169,15 @@ impl Reader {
         }
     }
 
-    /// "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired. This gives an
-    /// empty page whose cursor stays where history starts now. It needs no disk and no store.
-    fn pin_the_oldest(&mut self, oldest: Cursor) -> anyhow::Result<FeedPage> {
+    /// Sends empty pages whose cursors are [`pinned`]. It needs no disk and no store.
+    fn pin_the_oldest(&mut self, oldest: Cursor) -> anyhow::Result<()> {
+        // Until the shard says where history starts, any expiry counts.
+        let strictest = pinned(oldest, &empty_page(oldest));
+        self.pages.send(Ok(empty_page(strictest))).ok();
         let beyond_all = Cursor::new(oldest.shard, GroupTime(u64::MAX));
         let page = self.ask(|server| server.feed(beyond_all))?;
-        let next = match page.history_starts {
-            WallTime(0) => Cursor::new(oldest.shard, oldest.from.max(GroupTime(1))),
-            date => Cursor::since(oldest.shard, date),
-        };
-        Ok(FeedPage {
-            next,
-            children: None,
-            ..page
-        })
+        self.pages.send(Ok(empty_page(pinned(oldest, &page)))).ok();
+        Ok(())
     }
 
     fn read(&mut self, mut cursor: Cursor) -> anyhow::Result<()> {
@@ -201,7 +194,6 @@ impl Reader {
             },
             page_bytes: None,
         };
-        let mut given = Given::default();
         // Even a shard with nothing new is asked once. It may have a loss to tell of, or a better cursor to give.
         loop {
             let skip_lost = self.skip_lost;
@@ -215,21 +207,10 @@ impl Reader {
             // Asking the group costs a second call, to check on the server first.
             let at_once = fetch(&self.group.last_to_answer());
             if at_once.is_err() && cursor.wants_oldest() {
-                let pinned = self.pin_the_oldest(cursor)?;
-                self.pages.send(Ok(pinned)).ok();
+                self.pin_the_oldest(cursor)?;
             }
-            let mut page = match at_once.or_else(|_| self.ask(fetch)) {
+            let page = match at_once.or_else(|_| self.ask(fetch)) {
                 Ok(Ok(page)) => page,
-                Err(error)
-                    if self.may_pass_expired
-                        && matches!(refusal_in(&error), Some(Refusal::Expired { .. })) =>
-                {
-                    eprintln!(
-                        "note: some reports of shard {shard} have just expired, so this goes on with the oldest that are kept"
-                    );
-                    (cursor.since, cursor.partly_read) = (Some(WallTime(0)), None);
-                    continue;
-                }
                 Err(error) => return Err(error),
                 Ok(Err((gap, resume))) => {
                     eprintln!(
@@ -257,8 +238,8 @@ impl Reader {
                 });
             }
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
-            if self.may_pass_expired {
-                given.drop_repeats(&mut page);
+            if cursor.wants_oldest() {
+                self.pages.send(Ok(empty_page(pinned(cursor, &page)))).ok();
             }
             let children = page.children.clone();
             cursor = page.next;
@@ -278,20 +259,35 @@ impl Reader {
     }
 }
 
-fn refusal_in(error: &anyhow::Error) -> Option<&Refusal> {
-    match error.downcast_ref() {
-        Some(api::Error::Refused(refusal)) => Some(refusal),
-        _ => None,
+/// "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired. This cursor stays where
+/// `page` says that history starts.
+fn pinned(oldest: Cursor, page: &FeedPage) -> Cursor {
+    let Cursor { shard, from, .. } = oldest;
+    match page.kept_from {
+        Some(first) => Cursor::new(shard, first.max(from)),
+        None if page.history_starts > WallTime(0) => Cursor::since(shard, page.history_starts),
+        // A position before a child's first would ask for its parent's reports.
+        None if from == GroupTime(0) && !shard.is_root() => Cursor::since(shard, WallTime(1)),
+        None => Cursor::new(shard, from.max(GroupTime(1))),
     }
 }
 
-/// The last report that each of a shard's sessions has given. To go on after an expiry is to read part of a segment again.
-#[derive(Default)]
-struct Given(HashMap<SessionId, u64>);
+fn empty_page(next: Cursor) -> FeedPage {
+    FeedPage {
+        reports: Default::default(),
+        next,
+        children: None,
+        end: None,
+        history_starts: WallTime(0),
+        kept_from: None,
+        names: None,
+        flagged: None,
+    }
+}
 
-impl Given {
-    fn drop_repeats(&mut self, page: &mut FeedPage) {
-        (page.reports).retain(|it| Some(&it.seq) > self.0.get(&it.session));
-        (self.0).extend(page.reports.iter().map(|it| (it.session, it.seq)));
+pub fn refusal_in(error: &anyhow::Error) -> Option<&Refusal> {
+    match error.downcast_ref() {
+        Some(api::Error::Refused(refusal)) => Some(refusal),
+        _ => None,
     }
 }

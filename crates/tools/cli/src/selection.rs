@@ -83,8 +83,6 @@ pub struct Starts {
     pub cursors: Vec<Cursor>,
     /// The roots that it reads, and those that it is meant to leave out. Any other is new.
     pub roots: BTreeSet<ShardId>,
-    /// Whether it wants only what is kept, and so goes on if reports expire before it comes to them.
-    pub may_pass_expired: bool,
 }
 
 impl Selection {
@@ -191,11 +189,7 @@ impl Selection {
                 .chain(self.leave_out.iter().copied().map(ShardId)),
         );
         roots.extend(chosen.iter().map(|it| it.prefix().root()));
-        Ok(Starts {
-            cursors,
-            roots,
-            may_pass_expired: false,
-        })
+        Ok(Starts { cursors, roots })
     }
 }
 

@@ -1,8 +1,11 @@
 //! What signals do to a command that runs until it is stopped.
 
 use std::{
+    fs,
     io::{self, IsTerminal},
+    path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
+    thread,
     time::Duration,
 };
 
@@ -32,4 +35,16 @@ pub fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, stop.clone())?;
     }
     Ok(stop)
+}
+
+/// SIGINT or SIGTERM still ends the process, but only after `file` is deleted.
+pub fn delete_if_stopped(file: PathBuf) -> io::Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?;
+    thread::spawn(move || {
+        for signal in &mut signals {
+            fs::remove_file(&file).ok();
+            signal_hook::low_level::emulate_default_handler(signal).ok();
+        }
+    });
+    Ok(())
 }

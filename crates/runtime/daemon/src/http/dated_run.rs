@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, ops::Range};
 
 use api::{GroupTime, Start, WallTime};
-use server::{Page, Query, Report, Span};
+use server::{Page, Query, Refusal, Report, Request, Span};
 use wire::SessionId;
 
 use super::{caller::Caller, failure::Failure, queries::ask};
@@ -84,11 +84,42 @@ impl DatedRun {
             .iter()
             .find(|it| it.position >= self.span.until);
         page.end = beyond.map_or(page.end, |report| report.seq);
+        if self.span.precedes_loss && page.end == self.span.first {
+            page.end = self.first_beyond(caller).await?;
+        }
         page.reports.retain(|it| it.position >= self.span.from);
         if let Some((first, erased)) = self.gone.take().filter(|_| page.kept_from.is_none()) {
             (page.kept_from, page.erased) = (Some(first), erased);
         }
         Ok(())
+    }
+
+    /// The first number beyond an empty run, even if that report has been given up.
+    async fn first_beyond(&self, caller: &Caller) -> Result<u64, Failure> {
+        let mut seqs = 0..self.span.first;
+        while !seqs.is_empty() {
+            let middle = seqs.start.midpoint(seqs.end);
+            let request = Request::Query(report_from(self.session, middle));
+            let is_early = match caller.try_ask(request).await? {
+                Ok(Page { reports, .. }) => (reports.first())
+                    .is_none_or(|it| it.seq > middle || it.position < self.span.until),
+                Err(Refusal::Lost { gap, .. }) => gap.from < self.dates.start,
+                Err(refusal) => return Err(refusal.into()),
+            };
+            match is_early {
+                true => seqs.start = middle + 1,
+                false => seqs.end = middle,
+            }
+        }
+        Ok(seqs.start)
+    }
+}
+
+fn report_from(session: SessionId, seq: u64) -> Query {
+    Query::Reports {
+        session,
+        start: Start::From(seq),
+        limit: 1,
     }
 }
 
@@ -109,12 +140,7 @@ async fn next_run(
 
 /// A page with the first report of `run` that is kept, if there is one.
 async fn first_of(caller: &Caller, session: SessionId, run: Span) -> Result<Page, Failure> {
-    let query = Query::Reports {
-        session,
-        start: Start::From(run.first),
-        limit: 1,
-    };
-    let mut page: Page = ask(caller, query, 0).await?;
+    let mut page: Page = ask(caller, report_from(session, run.first), 0).await?;
     page.reports
         .retain(|it| (run.from..run.until).contains(&it.position));
     Ok(page)

@@ -67,6 +67,7 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
             children: _,
             end: _,
             history_starts: _,
+            kept_from: _,
         }) => {
             reports.retain(|it| reaches(it.session));
             *flagged = flagged.take().and_then(|it| {

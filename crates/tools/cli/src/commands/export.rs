@@ -2,16 +2,21 @@
 
 use std::path::PathBuf;
 
+use anyhow::bail;
+use api::Refusal;
 use authority::{AtomicFile, Paths};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
     group::Target,
-    readers::ensure_in_order,
+    readers::{ensure_in_order, refusal_in},
     selection::{Saved, Selection, Until},
+    signals,
     text::count,
     times::moment,
 };
+
+const MAX_FRESH_STARTS: usize = 20;
 
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
 ///
@@ -35,13 +40,35 @@ pub struct Export {
 impl Export {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         ensure_in_order(self.selection.since, self.until)?;
-        let mut export = segments::Export::new(AtomicFile::of(&self.file)?)?;
+        // To go on past an expiry would leave a hole within sessions. Only the oldest reports are at risk, and those are read
+        // first, so little is read again.
+        for _ in 0..MAX_FRESH_STARTS {
+            match self.write(paths) {
+                Err(error)
+                    if self.selection.since.is_none()
+                        && matches!(refusal_in(&error), Some(Refusal::Expired { .. })) =>
+                {
+                    eprintln!(
+                        "note: some reports expired as they were being read, so this begins again"
+                    );
+                }
+                outcome => return outcome,
+            }
+        }
+        bail!("the oldest reports expire faster than this reads them; leave them out with --since")
+    }
+
+    fn write(&self, paths: &Paths) -> anyhow::Result<()> {
+        let draft = AtomicFile::of(&self.file)?;
+        if let Some(name) = draft.hidden_name() {
+            signals::delete_if_stopped(name.into())?;
+        }
+        let mut export = segments::Export::new(draft)?;
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
         let layout = self.selection.layout(&mut group, Until::Now, None)?;
-        let mut starts = self.selection.starts(&layout, &Saved::default())?;
-        starts.may_pass_expired = self.selection.since.is_none();
+        let starts = self.selection.starts(&layout, &Saved::default())?;
         let until = match self.until {
             None => Until::Now,
             // A report may be received any time after it was made. A read with no date would not be told of a lost span.

@@ -1,7 +1,7 @@
 //! `feed`: gives out the whole fleet's reports, and remembers how far they have been delivered.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
     sync::{atomic::Ordering, mpsc::RecvTimeoutError},
@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use api::{Cursor, FeedPage, WallTime, feed::FeedReport};
+use api::{Cursor, FeedPage, feed::FeedReport};
 use authority::Paths;
 use wire::ShardId;
 
@@ -59,6 +59,10 @@ impl Feed {
             .exec
             .clone()
             .map_or_else(Delivery::to_stdout, |line| Ok(Delivery::to_command(line)))?;
+        anyhow::ensure!(
+            self.cursors.is_none() || !matches!(delivery, Delivery::DeletedFile(_)),
+            "the output's file has been deleted, so nothing was read; open it again for each run, with `>> FILE` inside any loop"
+        );
         if self.cursors.is_some() && !delivery.can_confirm() {
             eprintln!(
                 "warning: a pipe or a terminal cannot confirm that reports have arrived, so the cursors will not \
@@ -129,6 +133,8 @@ struct Progress {
     confirmed: Saved,
     /// `None` for a shard that has been read to its end, and whose children's cursors take the place of its own.
     unconfirmed: BTreeMap<ShardId, Option<Cursor>>,
+    /// The shards that are read from their oldest report, and have yet to give one or to reach their end.
+    at_their_start: BTreeSet<ShardId>,
 }
 
 impl Progress {
@@ -140,7 +146,7 @@ impl Progress {
         Ok(Self {
             file: Some(file),
             confirmed,
-            unconfirmed: BTreeMap::new(),
+            ..Self::default()
         })
     }
 
@@ -152,24 +158,27 @@ impl Progress {
         if !selection.is_everything() {
             self.confirmed.roots.extend(&starts.roots);
         }
+        self.note_starts(starts.cursors.iter().copied());
         self.save(starts.cursors.iter().map(|it| (it.shard, Some(*it))))
+    }
+
+    fn note_starts(&mut self, cursors: impl Iterator<Item = Cursor>) {
+        (self.at_their_start).extend(cursors.filter(Cursor::wants_oldest).map(|it| it.shard));
     }
 
     /// For a page that is about to be written.
     fn add(&mut self, page: &FeedPage) -> anyhow::Result<()> {
         let shard = page.next.shard;
         let moves = cursor_moves(page);
-        // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
-        let is_first = match self.confirmed.cursors.get(&shard) {
-            Some(cursor) => cursor.wants_oldest(),
-            None => shard.is_root(),
-        };
-        if is_first && page.children.is_some() {
-            // The shard had nothing to give, so there is nothing to confirm.
+        // A reader of "the oldest kept" first sends its true place. There is nothing to confirm until a report comes.
+        if self.at_their_start.remove(&shard) && page.reports.0.is_empty() {
+            match page.children {
+                Some(_) => self.note_starts(moves.iter().filter_map(|it| it.1)),
+                None => self
+                    .at_their_start
+                    .extend(page.end.is_none().then_some(shard)),
+            }
             return self.save(moves);
-        } else if is_first {
-            let start = Cursor::since(shard, page.history_starts.max(WallTime(1)));
-            self.save([(shard, Some(start))])?;
         }
         self.unconfirmed.extend(moves);
         Ok(())

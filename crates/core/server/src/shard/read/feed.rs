@@ -90,6 +90,7 @@ impl Window {
             children: None,
             end: self.end,
             history_starts: self.history_starts,
+            kept_from: None,
             names: None,
             flagged: None,
         }
@@ -165,6 +166,7 @@ impl Feed<'_> {
                     children: None,
                     end: self.end_to_tell(),
                     history_starts,
+                    kept_from: None,
                     names: None,
                     flagged: None,
                 }));
@@ -243,6 +245,7 @@ impl Feed<'_> {
             children: Some(children.map(cursor_of).into()),
             end: None,
             history_starts: self.history_starts(),
+            kept_from: None,
             names: None,
             flagged: None,
         })

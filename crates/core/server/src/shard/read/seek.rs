@@ -43,7 +43,7 @@ pub(super) fn seek(
     let (end, inherited) = (session.position.next, index.inherited(id, memtable));
     if let Some(parent) = state.parent_with_lost_spans(from..until) {
         return Sought::InParent(parent);
-    } else if from >= until || from > session.heard_by() {
+    } else if from > session.heard_by() {
         return Sought::At(end);
     } else if from < timeline.starts.max(GroupTime(1)) {
         // A query from there is told where the session's history now starts.
@@ -123,6 +123,7 @@ pub(super) fn span(
         from,
         until,
         follows_loss: state.loss_before(state.calendar.date_of(from)),
+        precedes_loss: next_loss(session, state.timeline.flush_at(from), state) != u64::MAX,
     }
 }
 

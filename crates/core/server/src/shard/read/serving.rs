@@ -92,10 +92,15 @@ impl Reads {
                         from: after,
                         until: after,
                         follows_loss: None,
+                        precedes_loss: false,
                     };
                     return self.answer(read, Ok(Answer::Span(none)), rpc);
                 }
-                let run = run.unwrap_or_default();
+                // If the clocks leapt over these dates, their run is an empty one where they did so.
+                let run = run.unwrap_or_else(|| {
+                    let leap = feed.state.calendar.first_dated(since, GroupTime(0));
+                    leap..leap
+                });
                 let was_site_lost = cx.directory().signed.prefixes.is_reserved(session.prefix());
                 let heard = index.session(session).unwrap_or_default().heard_from();
                 if let Some(gap) =
@@ -520,6 +525,8 @@ impl Reads {
             Wanted::Query(Query::Feed { cursor, .. }) => cursor.since,
             _ => None,
         };
+        page.kept_from =
+            (page.history_starts.0 > 0).then(|| state.timeline.starts.max(state.inherited_until));
         page.flagged = state.flagged_among(page.reports.iter().map(|it| it.session), since);
         if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {
             // A replica that has been deposed may have dropped it. The caller then asks the new leader.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use directory::Bucket;
+use directory::{Bucket, GroupVersion, since_v3};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::{Alarm, AlarmStatus, Flagged, Name};
@@ -32,6 +32,15 @@ pub(crate) struct Raised {
     pub alarm: Alarm,
     /// The reports that the shard still had of the session end here, so only a later loss can have taken the others.
     pub heard_by: GroupTime,
+    /// That of the session's first alarm, if a declared loss lies between the two.
+    #[serde(with = "since_v3")]
+    first_heard_by: Option<GroupTime>,
+}
+
+impl Raised {
+    fn first_heard_by(&self) -> GroupTime {
+        self.first_heard_by.unwrap_or(self.heard_by)
+    }
 }
 
 impl Alarms {
@@ -90,13 +99,24 @@ impl State {
         flagged.if_any()
     }
 
-    /// The [`Raised::heard_by`] for a new alarm. That of an earlier one stays, so that the gap covers both losses. But not if
-    /// a declared loss lies between them, which would then seem to explain the new one too.
-    pub fn start_of_an_alarm(&self, session: SessionId, heard_by: GroupTime) -> GroupTime {
-        let declared = self.last_declared_loss();
-        let earlier = self.alarms.listed.get(&session).map(|it| it.heard_by);
-        let alike = earlier.filter(|it| (*it < declared) == (heard_by < declared));
-        alike.map_or(heard_by, |it| it.min(heard_by))
+    /// The record of a new alarm, for a log on `version`. An earlier one's [`Raised::heard_by`] stays, so that the gap covers
+    /// both losses. It is kept apart if a declared loss lies between them, which would seem to explain the new one too.
+    pub fn new_alarm(
+        &self,
+        session: SessionId,
+        alarm: Alarm,
+        heard_by: GroupTime,
+        version: GroupVersion,
+    ) -> Raised {
+        let (declared, earlier) = (self.last_declared_loss(), self.alarms.listed.get(&session));
+        let alike = earlier.filter(|it| (it.heard_by < declared) == (heard_by < declared));
+        let heard_by = alike.map_or(heard_by, |it| it.heard_by.min(heard_by));
+        let first = earlier.map(Raised::first_heard_by);
+        Raised {
+            alarm,
+            heard_by,
+            first_heard_by: first.filter(|it| *it < heard_by && version >= GroupVersion::V3),
+        }
     }
 
     /// For each alarm, from the last report that the shard still had until the vehicle said so. If a restore lost them, the
@@ -104,13 +124,14 @@ impl State {
     pub(super) fn alarmed_gaps(&self, shard: ShardId) -> impl Iterator<Item = Gap> {
         let listed = self.alarms.listed.iter().map(|(&session, it)| {
             // It is rounded up to a whole second.
-            let heard = GroupTime(it.heard_by.0.saturating_sub(1000));
+            let [first, heard] =
+                [it.first_heard_by(), it.heard_by].map(|by| GroupTime(by.0.saturating_sub(1000)));
             let spans = self.unknown.iter().cloned();
             let ends = spans.map(|span| span.for_a_session(heard).overrun.end);
             Gap {
                 first_session: session,
                 last_session: session,
-                from: self.calendar.date_of(heard),
+                from: self.calendar.dates_of(first..heard).start,
                 until: ends.fold(it.alarm.raised, Ord::max),
             }
         });
@@ -123,7 +144,7 @@ impl State {
     pub fn alarms_for(&self, bucket: Bucket) -> Alarms {
         let mut alarms = Alarms::clone(&self.alarms);
         alarms.listed.retain(|id, _| bucket.contains(*id));
-        if self.ledger.version >= directory::GroupVersion::V2 {
+        if self.ledger.version >= GroupVersion::V2 {
             alarms.inherited_loss = (self.last_declared_loss(), self.ledger.history);
         }
         alarms
@@ -174,7 +195,8 @@ mod tests {
             acknowledged,
             raised,
         };
-        Arc::make_mut(&mut state.alarms).raise(SessionId(session), Raised { alarm, heard_by });
+        let raised = state.new_alarm(SessionId(session), alarm, heard_by, GroupVersion::V3);
+        Arc::make_mut(&mut state.alarms).raise(SessionId(session), raised);
     }
 
     #[test]
@@ -207,15 +229,24 @@ mod tests {
         assert!(!state.is_perhaps_incomplete(last));
     }
 
+    /// Bug 925.
     #[test]
-    #[should_panic = "the first alarm has left the gap"]
-    fn known_issue_925_a_gap_covers_alarms_on_both_sides_of_a_restore() {
-        let mut state = State::new(ShardId(0));
-        raise(&mut state, 1, 1, 2);
-        state.unknown = vec![super::super::Unknown::exactly(
-            GroupTime(5_000)..GroupTime(6_000),
-        )];
-        let start = state.start_of_an_alarm(SessionId(1), GroupTime(9_000));
-        assert_eq!(start, GroupTime(999), "the first alarm has left the gap");
+    fn a_gap_covers_alarms_on_both_sides_of_a_restore_which_explains_only_the_first() {
+        let (mut state, van) = (State::new(ShardId(0)), SessionId(1));
+        let alarm = Alarm {
+            found: 1,
+            acknowledged: 2,
+            raised: WallTime(20_000),
+        };
+        for heard_by in [2_000, 9_000, 12_000].map(GroupTime) {
+            let raised = state.new_alarm(van, alarm, heard_by, GroupVersion::V3);
+            Arc::make_mut(&mut state.alarms).raise(van, raised);
+            state.unknown = vec![super::super::Unknown::exactly(
+                GroupTime(5_000)..GroupTime(6_000),
+            )];
+        }
+        let gap = state.alarmed_gaps(ShardId(0)).next().unwrap();
+        assert_eq!((gap.from.0, gap.until.0), (1_000, 20_000));
+        assert_eq!(state.alarm_status(|_| None).unexplained, 1);
     }
 }

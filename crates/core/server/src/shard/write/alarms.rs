@@ -7,7 +7,7 @@ use wire::{Position, SessionId};
 use super::leader::{Leader, LeaderView};
 use crate::{
     messages::Reply,
-    shard::state::{Command, alarms::Raised, session::Session},
+    shard::state::{Command, session::Session},
 };
 
 impl Leader {
@@ -28,8 +28,10 @@ impl Leader {
                 acknowledged: acknowledged.next,
                 raised: view.date,
             };
-            let heard_by = view.state.start_of_an_alarm(id, session.heard_by());
-            self.command(Command::RaiseAlarm(id, Raised { alarm, heard_by }), view);
+            let raised = view
+                .state
+                .new_alarm(id, alarm, session.heard_by(), self.ledger.version);
+            self.command(Command::RaiseAlarm(id, raised), view);
             // The table learns of it from the backup.
             self.back_up_soon();
         }
