@@ -93,7 +93,7 @@ enum {
     WRENFIELD_FULL = -3,       /* push it again once some have been acknowledged */
     WRENFIELD_FLASH_FAILED = -4, /* no sector took the write; a report so refused may count as lost, or arrive */
     WRENFIELD_BAD_CREDENTIALS = -5, /* erased or zeroed, or the private key is not the one that was enrolled */
-    WRENFIELD_FOREIGN_FLASH = -6,   /* another vehicle, or another version of this library, wrote it */
+    WRENFIELD_FOREIGN_FLASH = -6,   /* another vehicle, or a later version of this library, wrote it */
     WRENFIELD_NO_COMMAND = -7,      /* there is none to finish */
 };
 

@@ -58,7 +58,7 @@ pub enum Status {
     FlashFailed = -4,
     /// They are erased or zeroed, or the private key is not the one that was enrolled.
     BadCredentials = -5,
-    /// Another vehicle, or another version of this library, wrote the flash.
+    /// Another vehicle, or a later version of this library, wrote the flash.
     ForeignFlash = -6,
     /// There is no command to finish.
     NoCommand = -7,

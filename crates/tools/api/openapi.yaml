@@ -3,10 +3,11 @@ info:
   title: Wrenfield Ingest
   version: "1"
   description: |
-    Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
-    and an admin's may do everything. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
+    Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`, and ask for the status
+    of commands. An admin's may do everything but send commands, which only a sender's may. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
     register them. A workshop's may look them up and replace their trackers, and a gateway's may look them up and
-    save batches. A revoked one is answered with 403. A reader, gateway or admin may keep 2,048 connections to a server,
+    save batches. A revoked one is answered with 403, except at `POST /v1/credentials`, which takes only what the root has signed.
+    A reader, gateway or admin may keep 2,048 connections to a server,
     and any other 16. One more gets 503.
     Server N's own certificate is for the names `N.server.wrenfield` and
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
@@ -561,7 +562,7 @@ paths:
                 url: { type: [string, "null"], description: The store of the sites that name no region., examples: ["s3://lake/eu?region=eu-west-3", "file:///mnt/lake"] }
                 regions: { type: object, additionalProperties: { type: string }, description: The store of each named region. }
                 after_s: { type: integer, minimum: 1, description: History moves once it is this old. }
-                paused: { type: boolean, default: false, description: The store is read but not changed. }
+                paused: { type: boolean, default: false, description: "The store is read, but no history is added or deleted. Small objects, such as footprints and some backups, are still written." }
                 unconfirmed: { type: array, items: { type: [string, "null"] }, default: [], description: "The regions whose stores stay paused, since a recovery kept them and they may be a thief's. The unnamed region is null." }
       responses: *command
 
@@ -861,7 +862,8 @@ paths:
       operationId: erase
       summary: Erase a vehicle's reports, for good
       description: |
-        Once this is done, no query and no page of the feed has them. Their bytes are destroyed within 30 days. A session
+        Once this is done, no query and no page of the feed has them. Their bytes are destroyed within 30 days, unless
+        the purge is held up, which the group's status then says. A session
         that the group does not know is answered with 404, and a `below` that is more than it has saved with 409.
         If its shard has been given up and has forgotten it, give `all`, and the highest possible `below`.
         If only a history that was lost in a restore or an unsafe recovery knew it, give `all`, and 0 as `below`.

@@ -474,7 +474,8 @@ impl Client {
         self.call(request.query(&RevokeQuery { unregistered: true }))
     }
 
-    /// Once this is done, no reader is given the session's reports before `below`. Their bytes go within 30 days.
+    /// Once this is done, no reader is given the session's reports before `below`. Their bytes go within 30 days, unless
+    /// the purge is held up, which the group's status then says.
     pub fn erase(&self, session: SessionId, below: u64) -> Result<Progress, Error> {
         let (all, commands_before_ms) = (false, None);
         self.erase_as(

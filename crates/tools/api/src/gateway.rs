@@ -29,7 +29,7 @@ pub fn key_of(gateway: &str) -> PublicKey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
-    /// It must rise with each run of the gateway, and be at most the date in seconds. The time of its start will do.
+    /// It must rise with each run of the gateway, and be at most 60 more than the date in seconds. The time of its start will do.
     pub writer: u32,
     /// No session may come twice.
     pub parts: Vec<Part>,

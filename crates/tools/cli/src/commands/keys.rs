@@ -88,7 +88,7 @@ pub fn rekey_fresh_at(
     Ok(rekey.secret.series())
 }
 
-/// Stop accepting a vehicle's reports, for good. Those already saved can still be read
+/// Stop accepting a vehicle's reports, until the root key gives it a new key. Those already saved can still be read
 #[derive(clap::Args)]
 pub struct Revoke {
     /// The name that it was enrolled under, or its session id
