@@ -1,7 +1,7 @@
 //! Saves messages as reports, each once and each vehicle's in order, through any outage of the group.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     io::{self, Write},
     thread,
     time::{Duration, Instant},
@@ -30,11 +30,15 @@ type Unsaved<'a> = BTreeMap<SessionId, VecDeque<&'a Message>>;
 
 pub struct Saver {
     group: Group,
+    /// The second of its start, which is the number that it first claims each session under.
     writer: u32,
+    /// Later numbers, for the sessions that had that one already. No other session is written under them, or this
+    /// bridge could fence one that started after it.
+    contested: HashMap<SessionId, u32>,
     rejects: Rejects,
     /// Only vehicles that the group knows, so the fleet bounds these.
     sessions: HashMap<Name, SessionId>,
-    /// Of the sessions that this bridge alone has claimed under `writer`.
+    /// Of the sessions that this bridge alone has claimed under its number for them.
     positions: HashMap<SessionId, Position>,
 }
 
@@ -46,7 +50,8 @@ impl Saver {
     pub fn new(group: Group, rejects: Rejects) -> Self {
         Self {
             group,
-            writer: next_second(),
+            writer: await_second(times::now().0 / 1000 + 1),
+            contested: HashMap::new(),
             rejects,
             sessions: HashMap::new(),
             positions: HashMap::new(),
@@ -68,21 +73,16 @@ impl Saver {
                 Ok(&session) => unsaved.entry(session).or_default().push_back(message),
             }
         }
-        loop {
-            unsaved = self.save_as_this_writer(unsaved)?;
-            if unsaved.is_empty() {
-                return self.rejects.sync();
-            }
-            // No part is in doubt now, so every session can be claimed afresh.
-            self.writer = next_second().max(self.writer + 1);
-            self.positions.clear();
-        }
+        self.save_all(unsaved)?;
+        self.rejects.sync()
     }
 
-    /// Returns the messages of sessions that had this writer's number already. Another bridge may have it too, and
-    /// its report would be taken for a repeat of an equal one of ours.
-    fn save_as_this_writer<'a>(&mut self, mut unsaved: Unsaved<'a>) -> anyhow::Result<Unsaved<'a>> {
-        let (mut contested, mut said_at) = (Unsaved::new(), Instant::now());
+    fn writer_of(&self, session: &SessionId) -> u32 {
+        *self.contested.get(session).unwrap_or(&self.writer)
+    }
+
+    fn save_all(&mut self, mut unsaved: Unsaved<'_>) -> anyhow::Result<()> {
+        let mut said_at = Instant::now();
         while let Some(first) = unsaved.keys().next() {
             if said_at.elapsed() > TELL_OF_A_STALL_EVERY {
                 let vehicles = count(unsaved.len(), "vehicle");
@@ -92,21 +92,27 @@ impl Saver {
                 writeln!(io::stderr(), "{news}").ok();
                 said_at = Instant::now();
             }
-            let wait = self.try_once(&mut unsaved, &mut contested)?;
+            let writers = BTreeSet::from_iter(unsaved.keys().map(|it| self.writer_of(it)));
+            let mut waits = Vec::new();
+            for writer in writers {
+                waits.extend(self.try_once(writer, &mut unsaved)?);
+            }
             unsaved.retain(|_, messages| !messages.is_empty());
-            thread::sleep(wait);
+            thread::sleep(waits.into_iter().min().unwrap_or_default());
         }
-        Ok(contested)
+        Ok(())
     }
 
     /// A part that was not saved is the same at the next try, so it is saved once even if this try got through.
     /// Returns how long to wait before that.
-    fn try_once<'a>(
+    fn try_once(
         &mut self,
-        unsaved: &mut Unsaved<'a>,
-        contested: &mut Unsaved<'a>,
-    ) -> anyhow::Result<Duration> {
-        let part = |(&session, messages): (&SessionId, &VecDeque<&Message>)| {
+        writer: u32,
+        unsaved: &mut Unsaved<'_>,
+    ) -> anyhow::Result<Option<Duration>> {
+        let mut unsaved = Vec::from_iter(unsaved);
+        unsaved.retain(|(session, _)| self.writer_of(session) == writer);
+        let part = |&(&session, ref messages): &(&SessionId, &mut VecDeque<&Message>)| {
             let Some(&position) = self.positions.get(&session) else {
                 return Part::claim(session);
             };
@@ -115,12 +121,14 @@ impl Saver {
             Part::new(session, Some(position), reports)
         };
         let batch = Batch {
-            writer: self.writer,
+            writer,
             parts: unsaved.iter().map(part).collect(),
         };
         let save = |server: &api::Client| server.save_batch(&batch);
         // Asking the group costs a second call, to check on the server first. But it is patient, and a claim cannot be repeated.
-        let has_claim = unsaved.keys().any(|it| !self.positions.contains_key(it));
+        let has_claim = unsaved
+            .iter()
+            .any(|(it, _)| !self.positions.contains_key(it));
         let outcomes = match (!has_claim).then(|| save(&self.group.last_to_answer())) {
             Some(Ok(outcomes)) => outcomes,
             _ => self.group.insist(save)?,
@@ -131,9 +139,7 @@ impl Saver {
         );
 
         let mut waits = Vec::new();
-        for ((part, outcome), messages) in
-            batch.parts.iter().zip(&outcomes).zip(unsaved.values_mut())
-        {
+        for ((part, outcome), (_, messages)) in batch.parts.iter().zip(&outcomes).zip(unsaved) {
             let session = part.session;
             let mut reject = |why| messages.drain(..).for_each(|it| self.rejects.add(it, why));
             match *outcome {
@@ -144,8 +150,10 @@ impl Saver {
                 Outcome::Gap(at) if part.reports.is_empty() => {
                     self.positions.insert(session, at.into());
                 }
-                Outcome::Fenced { writer } if writer == self.writer => {
-                    contested.insert(session, std::mem::take(messages));
+                // Another bridge may have this number too, and its report would be taken for a repeat of an equal one of ours.
+                Outcome::Fenced { writer: seen } if seen == writer => {
+                    let next = await_second(u64::from(writer) + 1);
+                    self.contested.insert(session, next);
                 }
                 Outcome::Conflict(at) | Outcome::Gap(at) | Outcome::Passed(at) => {
                     let warning = format!(
@@ -175,7 +183,7 @@ impl Saver {
             self.group.move_on();
             self.group.find_another_server();
         }
-        Ok(waits.into_iter().min().unwrap_or_default())
+        Ok(waits.into_iter().min())
     }
 
     /// Says of each name that has no session why it has none.
@@ -225,8 +233,9 @@ fn session_of(
     })
 }
 
-/// Waits for it, since an earlier writer may have taken this one.
-fn next_second() -> u32 {
-    thread::sleep(Duration::from_millis(1000 - times::now().0 % 1000));
-    (times::now().0 / 1000) as u32
+/// No number is used before its time, so that the next bridge to start has a later one. A clock that was set back is not waited for.
+fn await_second(second: u64) -> u32 {
+    let wait_ms = (1000 * second).saturating_sub(times::now().0);
+    thread::sleep(Duration::from_millis(wait_ms.min(1000)));
+    second as u32
 }
