@@ -1,10 +1,11 @@
-# Bug 1123: a restore gives a provisioner's server no addresses
+# Bug 1123: a restore gave a provisioner's server no addresses
 
-Status: open. Found by a tester of upgrades.
+Status: fixed. Found by a tester of upgrades.
 
-A provisioner adds a server, and `init --update` later copies it into the authority's plan. `restore` without `--plan` exits 0, but that server's `server.toml` listens on `0.0.0.0:0`, so `bootstrap` waits for it.
-Nothing is lost, but the note that stops the old group has been written.
+A provisioner added a server, and `init --update` later copied it into the authority's plan. `restore` without `--plan` exited 0, but that server's `server.toml` listened on `0.0.0.0:0`, so `bootstrap` waited for it.
 
-By reading, `elsewhere` in `authority/src/catch_up.rs` lists the server with no addresses, and the restore never asks `is_first_hand`. It could refuse such a plan, and servers could refuse port 0. No fix has been tried.
+**Cause.** The group says only where others reach a server. Where it listens, and its data directory, are in its own settings.
 
-The open case is `testing/reproductions/sources/provisioners_server_gets_no_addresses.py`.
+**Fix.** `restore` refuses any plan with such a server before it writes anything, and says what to fill in. It does not guess from the advertised addresses, which may be a thief's word or behind a translation.
+
+**Test.** `sources/provisioners_server_gets_no_addresses.py`, which also follows the advice.

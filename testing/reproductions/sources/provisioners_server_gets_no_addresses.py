@@ -1,5 +1,5 @@
 """A provisioner adds a server, and `init --update` copies it into the authority's plan. A restore must give that server
-its addresses, or be refused. With --control the root key adds the server."""
+its addresses, or be refused with advice that works. With --control the root key adds the server."""
 
 import shutil
 import sys
@@ -24,7 +24,11 @@ group.must("init", "--update")
 
 group.found = lambda: None  # Its bootstrap would wait for that server.
 if is_refused(group.restore("--revoked", "/dev/null"), "--plan"):
-    verdict(False, "the restore asks for a plan")
+    plan = shutil.copy(f"{group.dir}/authority/plan.toml", f"{group.root}/filled.toml")
+    for address in group.addresses(6):
+        Path(plan).write_text(Path(plan).read_text().replace("0.0.0.0:0", address, 1))
+    del group.found
+    group.must_restore("--revoked", "/dev/null", "--plan", plan)
 config = Path(group.config(6)).read_text()
 print(config)
 lacking = [it for it in group.addresses(6) if it not in config]

@@ -1,70 +1,31 @@
-"""random_sources.py SEED RESTORES [orphans]   Restores one group many times, from random choices of flawed sources.
+"""random_sources.py SEED RESTORES   Restores one group many times, from random choices of flawed sources.
 
-A judge that shares no code with the restore works out what those sources have:
+The group compacts, archives and splits. It is copied cold, by snapshots, and slowly while it runs. With an odd seed it ends
+in an unsafe recovery that is unfinished. A judge that shares no code with the restore works out what the sources have:
 
-- every report in a sound part, on any disk or in any store, which it reads as plain Parquet;
-- every report that was acknowledged before a cold copy, if three sound disks of that copy are given and it was not archived.
+- every report in a sound part, on any disk or in any store, whether or not a manifest lists it;
+- every report in any log;
+- every report in the pieces of one moment, if three sound disks of that moment are given.
 
-The new group's objects must have all of those, and no report that was not sent. The command must name any loss before the
-latest report that it keeps, and then must not advise wiping the sources. The seed fixes the choices, and not the timing.
+It starts each new group, whose queries and feed must give all of those, in order, and nothing that was not sent. A read
+that lacks a report must be refused, and the command must have named that loss and not advised wiping the sources.
+The seed fixes the choices, and not the timing."""
 
-An upload that a compaction overtook is in no manifest, and counts only with `orphans`. That is bug 1051."""
-
-import glob
+import json
 import os
 import random
 import re
 import shutil
-import subprocess as sp
 import sys
-from collections import Counter
 
-import pyarrow.parquet
-
-from group import BINARY, need, noise, pieces_in, verdict
-from history_rig import one_van_a_part
+from group import pieces_in, verdict
+from moments import History, objects_in, reports_in
 from rig import flip
-from sources_rig import Group
 
+# A server keeps its offset while its clock is within 250 ms.
+DATE_ERROR_MS = 300
 seed, restores = map(int, sys.argv[1:3])
 rng = random.Random(seed)
-
-
-def reports_in(paths):
-    rows = (
-        row for it in paths if it.endswith(".parquet") for row in pyarrow.parquet.read_table(it).to_pylist()
-    )
-    return [row["payload"].decode() for row in rows]
-
-
-def objects_in(lake, group_id):
-    return sorted(glob.glob(f"{lake}/group-{group_id}/shard-0/*.parquet"))
-
-
-def orphans_among(objects):
-    flushes = {it: tuple(map(int, os.path.basename(it).split("-")[:2])) for it in objects}
-    is_within = lambda a, b: a != b and b[0] <= a[0] and a[1] <= b[1]
-    return [it for it in objects if any(is_within(flushes[it], other) for other in flushes.values())]
-
-
-class Moment:
-    """A cold copy of every disk, and of the store."""
-
-    def __init__(self, number):
-        group.stop()
-        self.folder, self.sent = f"{group.root}/moment{number}", list(sent)
-        for server in range(1, 6):
-            shutil.copytree(group.data(server), f"{self.folder}/disk{server}")
-        shutil.copytree(group.lake, f"{self.folder}/lake")
-        self.archived = set(reports_in(objects_in(group.lake, group.id)))
-        group.start(1, 2, 3, 4, 5)
-        group.await_health()
-
-
-def report():
-    for van in vans:
-        need(group.report(van, lines := noise(rng.randint(3, 12))), "no ack")
-        sent.extend(lines)
 
 
 def spoil(paths, share):
@@ -79,64 +40,109 @@ def spoil(paths, share):
 def choose_sources(folder):
     """Returns the options that name them, and the reports that they surely have."""
     sound, surely, options = [], set(), []
+    moments = group.moments[: max(rng.randint(1, len(group.moments)) for _ in range(2))]
     # The latest store comes last, so that the new group uses it.
-    for moment in [*rng.sample(moments[:-1], rng.randint(0, 1)), moments[-1]]:
+    for moment in [*rng.sample(moments[:-1], rng.randint(0, len(moments) > 1)), moments[-1]]:
         lake = shutil.copytree(f"{moment.folder}/lake", f"{folder}/lake{moments.index(moment)}")
-        objects = objects_in(lake, group.id)
-        ignored = [] if "orphans" in sys.argv else orphans_among(objects)
-        sound += [it for it in spoil(objects, rng.choice([0, 0.2, 0.6])) if it not in ignored]
+        sound += spoil(objects_in(lake), rng.choice([0, 0.2, 0.6]))
         options += ["--from", lake]
     for number, moment in enumerate(moments):
-        whole = 0
-        for server in rng.sample(range(1, 6), rng.choice([0, 0, 1, 2, 3, 5])):
+        whole, count = 0, min(len(moment.servers), rng.choice([0, 0, 1, 2, 3, 5]))
+        for server in rng.sample(moment.servers, count):
             disk = shutil.copytree(f"{moment.folder}/disk{server}", f"{folder}/disk{number}-{server}")
-            left = spoil(pieces := pieces_in(f"{disk}/shards/0"), rng.choice([0, 0, 0.4]))
-            sound, whole = sound + left, whole + (left == pieces)
+            left = spoil(pieces := pieces_in(f"{disk}/shards/*"), rng.choice([0, 0, 0.4]))
+            sound, whole, surely = sound + left, whole + (left == pieces), surely | moment.logged
             options += ["--disk", disk]
         if whole >= 3:
-            surely |= set(moment.sent) - moment.archived
-    return options, surely | set(reports_in(sound))
+            surely |= moment.in_pieces
+    return options, surely | reports_in(sound)
+
+
+def start(folder):
+    group.dir = folder
+    group.renumbered = min(map(int, os.listdir(f"{folder}/servers"))) - 1
+    for server in range(1, 6):
+        shutil.rmtree(group.data(server), ignore_errors=True)
+    group.start(*range(1, 6))
+    group.must("bootstrap")
+
+
+def read_all(van):
+    """What can be read of it. A garbled object fails a query, so this goes on from each later number in turn."""
+    found, seq = [], 0
+    while seq < sum(it.van == van for it in group.sent):
+        done = group.run("query", van, "--from", seq, "--skip-lost", "--format", "json")
+        rows = [json.loads(it) for it in re.findall(r"\{[^{}]*\}", done.stdout)]
+        found += [(it["seq"], it["text"]) for it in rows]
+        if not done.returncode:
+            break
+        seq = max([seq, *(it["seq"] for it in rows)]) + 1
+    return found
+
+
+def judge_answers(kept):
+    """Yields what the new group answers wrongly, and adds to `kept` what it gives."""
+    for van in group.vans:
+        sent, found = [it for it in group.sent if it.van == van], read_all(van)
+        kept |= {it for _, it in found}
+        if found != [(seq, it.payload) for seq, it in enumerate(sent) if it.payload in kept]:
+            yield f"{van} has reports that were not sent, or are out of place"
+        lines, error = group.query(van)
+        if not error and lines != [it.payload for it in sent[: len(lines)]]:
+            yield f"a query of {van} passes over a loss"
+        for since, until in {(it.since_ms, it.until_ms) for it in sent}:
+            wanted = {it.payload for it in sent if it.since_ms == since}
+            span = "--since", since - DATE_ERROR_MS, "--until", until + DATE_ERROR_MS
+            lines, error = group.query(van, *span)
+            if not error and wanted - set(lines):
+                yield f"a query of {van} by date is short, from report {[it.since_ms for it in sent].index(since)}"
+    done = group.run("export", out := f"{group.dir}/export.parquet", "--skip-lost")
+    if "damaged" not in done.stderr and (done.returncode or reports_in([out]) != kept):
+        yield f"the feed differs from the queries: {done.stderr}"
 
 
 def judge(folder):
     """Returns what one restore did wrong."""
     options, surely = choose_sources(folder)
-    command = [BINARY, "--dir", f"{folder}/new", "restore", "--old-dir", group.dir, "--rehearse", *options]
-    done = sp.run([*command, "--unprotected", "--yes"], capture_output=True, text=True)
-    said = done.stdout + done.stderr
+    group.dir, plan = f"{folder}/new", f"{group.root}/plan.toml"
+    flags = ["--rehearse", "--plan", plan, "--yes", *["--trust-removed-disks"] * ("--disk" in options)]
+    done = group.run("restore", "--old-dir", old_dir, *options, *flags)
+    said, kept = done.stdout + done.stderr, set()
+    print([os.path.basename(it) for it in options[1::2]], flush=True)
     if done.returncode:
         return [f"it failed: {said}"]
-    new = re.search("as group ([0-9a-f]{16})", said)[1]
-    is_garbled = lambda it: os.path.basename(it) in said or not open(it, "rb").read().endswith(b"PAR1")
-    kept = Counter(reports_in(it for it in objects_in(f"{folder}/lake*", new) if not is_garbled(it)))
-    lost = [nth for nth, it in enumerate(sent) if it not in kept]
-    has_a_hole = lost != list(range(len(sent) - len(lost), len(sent)))
-    wrongs = {
-        f"it lacks reports {[it for it in lost if sent[it] in surely]}, which its sources have": surely
-        - set(kept),
-        "it has reports that were not sent, or has some twice": kept - Counter(sent),
-        "it names no loss": has_a_hole and not re.search("store lacks|disks lack|are garbled", said),
+    start(group.dir)
+    wrongs = list(judge_answers(kept))
+    group.power_off(*group.servers)
+    by_van = ([it.payload in kept for it in group.sent if it.van == van] for van in group.vans)
+    has_a_hole = any(it != sorted(it, reverse=True) for it in by_van)
+    lacking = [(nth, it.van) for nth, it in enumerate(group.sent) if it.payload in surely - kept]
+    faults = {
+        f"it lacks reports {lacking}, which its sources have": lacking,
+        "it names no loss": has_a_hole
+        and not re.search("store lacks|disks lack|are garbled|No backup or disk", said),
         "it advises wiping its sources": has_a_hole and "wipe the old disks" in said,
     }
-    names = [os.path.basename(it) for it in options[1::2]]
-    print(f"{names} surely have {len(surely)} of {len(sent)} reports, and {len(kept)} are kept", flush=True)
-    return [what for what, is_so in wrongs.items() if is_so]
+    wrongs += [what for what, is_so in faults.items() if is_so]
+    print(
+        f"They surely have {len(surely)} of {len(group.sent)} reports, and {len(kept)} are kept", flush=True
+    )
+    wrongs and print(said)
+    return wrongs
 
 
-group = Group([1] * 5, flush_bytes=8192).found().with_archive("1day")
-vans, sent, moments = one_van_a_part(group), [], []
-for number, step in enumerate(rng.sample(["compact", "archive", "archive", "nothing"], 4)):
-    report()
-    if step == "compact":
-        group.must("compact")
-    elif step == "archive":
-        group.with_archive("1s").await_archived()
-        group.with_archive("1day")
-    report()
+group = History([1] * 5, flush_bytes=8192).begin(rng)
+steps = rng.sample([group.compact, group.archive, group.archive, group.split, group.idle], 4)
+copies = rng.sample([group.copy_cold, group.snapshot, group.copy_logs_first, group.copy_logs_last], 4)
+for number, (step, copy) in enumerate(zip(steps, copies, strict=True)):
+    group.report_all()
+    step()
+    group.report_all()
     group.await_health()
-    moments.append(Moment(number))
-group.stop()
-failures = 0
+    copy()
+    print(f"moment {number}: {step.__name__}, {copy.__name__}, after {len(group.sent)} reports", flush=True)
+group.begin_a_recovery(has_cut=rng.random() < 0.7) if seed % 2 else group.stop()
+old_dir, failures = group.dir, 0
 for nth in range(restores):
     for wrong in judge(folder := f"{group.root}/restore{nth}"):
         print(f"restore {nth}: {wrong}", flush=True)

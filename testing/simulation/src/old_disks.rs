@@ -1,9 +1,9 @@
 //! Copies of disks as sources of a restore. The product's own code reads them, plans and writes the objects.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use directory::ServerId;
-use server::restore::Replayed;
+use server::restore::OnDisks;
 use storage::restore::StoppedDisk;
 use wire::ShardId;
 
@@ -19,7 +19,7 @@ pub struct CopiedDisk(pub(crate) Image);
 #[derive(Default)]
 pub(crate) struct OldDisks {
     pub stopped: Vec<StoppedDisk>,
-    pub replicas: BTreeMap<ShardId, Vec<Replayed>>,
+    pub shards: Vec<(ShardId, OnDisks)>,
     mounts: Vec<host::fs::Mount>,
 }
 
@@ -51,9 +51,7 @@ impl World {
             );
             let contents = contents.unwrap();
             assert!(contents.damaged.is_empty(), "{:?}", contents.damaged);
-            for (shard, replica) in contents.replicas {
-                old.replicas.entry(shard).or_default().push(replica);
-            }
+            old.shards.extend(contents.shards);
         }
         old
     }

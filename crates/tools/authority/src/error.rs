@@ -170,6 +170,11 @@ pub enum PlanError {
         "others cannot reach server {0} at {1}; listen on one address and port, or say what to `advertise`"
     )]
     Unreachable(ServerId, String),
+    #[error(
+        "server {0} was added away from this folder, so the plan does not say where it listens. Nothing was changed. \
+         Copy {1}, fill in that server's `listen` and any other settings from its server.toml, and give the copy as --plan"
+    )]
+    AddedElsewhere(ServerId, PathBuf),
     #[error("servers {0} and {1} would both be at {2}; give each its own address")]
     SharedAddress(ServerId, ServerId, String),
     #[error(

@@ -13,7 +13,7 @@ use directory::{
 use wire::{RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
-    Authority, Error, Paths, Plan, ServerPlan,
+    Authority, Error, Paths, Plan, PlanError, ServerPlan,
     authority::{first_directory, today},
     files,
     lineage::Lineage,
@@ -93,6 +93,9 @@ impl OldAuthority {
         let old = self.paths.read_plan()?;
         let spent = old.servers.len().max(last.0.into());
         let mut plan = plan.unwrap_or(old);
+        if let Some((id, _)) = plan.in_service().find(|it| !plan.is_first_hand(it.0)) {
+            return Err(PlanError::AddedElsewhere(id, self.paths.plan()).into());
+        }
         plan.servers.retain(|it| !it.retired && !it.unknown);
         plan.servers.iter_mut().for_each(|it| it.name = None);
         plan.hear_any_anycast_address();

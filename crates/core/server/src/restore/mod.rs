@@ -8,12 +8,14 @@
 mod refill;
 mod replay;
 mod sources;
+mod tails;
+mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{
-    Bucket, Child, Layout, LayoutError, LogId, LogPosition, Milestone, Object, Phase, Segment,
-    Shard, Site,
+    Bucket, Child, Lack, Layout, LayoutError, LogId, LogPosition, Milestone, Object, Phase,
+    Segment, SegmentId, Shard, Site,
 };
 use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
@@ -21,7 +23,9 @@ use wire::{Prefix, SessionId, ShardId};
 pub use self::{
     refill::{Holding, Place, Refill, numbers_kept},
     replay::Replayed,
-    sources::merge,
+    sources::{OnDisks, merge},
+    tails::Tail,
+    unlisted::{Outline, Unlisted},
 };
 use crate::{
     Backup, Checkpoint,
@@ -43,6 +47,8 @@ pub struct Salvage {
     pub damaged: Vec<Object>,
     /// Its first local segments, as they have been written again from the disks.
     pub refilled: Vec<Segment>,
+    /// What any of those is without, apart from whole parts.
+    pub lacks: Vec<(SegmentId, Lack)>,
 }
 
 pub struct RestoredShard {
@@ -219,7 +225,7 @@ impl Tree<'_> {
     ) -> Result<(), RestoreError> {
         let mut node = match (self.salvage.get(&id), parent) {
             (Some(it), _) => read(&it.backup)
-                .refilled_with(&it.refilled)
+                .refilled_with(&it.refilled, &it.lacks)
                 .lacking(it.missing.iter().chain(&it.damaged)),
             (None, Some(parent)) => self.nodes[&parent].0.child(parent, id, bucket),
             (None, None) => Restored::empty(id),

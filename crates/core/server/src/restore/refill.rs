@@ -6,22 +6,31 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Object, Segment, SegmentId};
-use keys::GroupTime;
+use directory::{Lack, Object, Piece, Segment, SegmentId};
+use keys::{GroupTime, WallTime};
 use wire::SessionId;
 
 use super::replay::local_segments;
 use crate::{Backup, shard::state::State};
 
 /// What the disks can give of the reports that the store lacks.
+#[derive(Default)]
 pub struct Refill {
     /// The segments to be written again, each with its positions, once that is [planned](Self::plan).
     pub wanted: Vec<(Segment, Range<GroupTime>)>,
     /// Where each disk leaves the base's line, or ends.
     pub(super) ends: BTreeSet<GroupTime>,
+    /// The reports from here on are lost with no more ado, unless an upload happens to have them.
+    pub expected_until: GroupTime,
+    /// By disk: the position from which its replica may be of a fork.
+    pub(super) partings: BTreeMap<usize, GroupTime>,
+    /// The disks that have gone on beyond that.
+    pub(super) forks: BTreeSet<usize>,
     pub(super) holdings: Vec<Holding>,
     /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
     pub ended: Vec<SessionId>,
+    /// The date from which some entries are in no source, if later ones are. Any may have been a revocation.
+    pub gap_from: Option<WallTime>,
 }
 
 /// All of the base's reports at some positions, but for erased ones.
@@ -30,6 +39,7 @@ pub struct Holding {
     pub place: Place,
 }
 
+#[derive(Clone)]
 pub enum Place {
     /// As that disk lists it. Its pieces may be on others.
     Segment {
@@ -39,26 +49,42 @@ pub enum Place {
     Log(Vec<Bytes>),
     /// In the old group's folder.
     Store(Segment),
+    /// Likewise, but it has only one part, and is without these reports, which the base has not erased.
+    Upload {
+        object: Object,
+        checksum: u64,
+        lacks: Vec<Lack>,
+    },
+}
+
+impl Holding {
+    fn has_any_of(&self, part: Piece, positions: Range<GroupTime>) -> bool {
+        positions.start.max(self.positions.start) < positions.end.min(self.positions.end)
+            && !matches!(self.place, Place::Upload { object, .. } if object.id.piece != part)
+    }
 }
 
 impl Refill {
-    /// Wants the segments that `base` has not archived, as far as the disks go. If a disk has reports of a `missing`
-    /// object, it begins there instead.
+    /// Wants the segments that `base` has not archived, as far as the holdings go. If one has reports of a `missing`
+    /// object, or of a part that has been given up, it begins there instead.
     ///
-    /// That disk may end within the segment, which is then split, so later flushes get other numbers. Objects have
+    /// That holding may end within the segment, which is then split, so later flushes get other numbers. Objects have
     /// those numbers in them, so all the later ones are written again too.
     pub fn plan(&mut self, base: &mut Backup, missing: &[Object]) {
         let State {
             timeline, manifest, ..
         } = State::at(&base.checkpoint);
         let positions_of = |it: SegmentId| timeline.start_of(it.first)..timeline.end_of(it.last);
-        let might_mend = self.might_mend(base);
-        let mendable = missing.iter().filter(move |it| might_mend(**it));
+        let given_up = manifest.segments_with_losses();
+        let given_up = given_up.flat_map(|it| it.lost.iter().map(|part| (it.id, part)));
+        let lacking = (missing.iter().map(|it| (it.id.segment, it.id.piece))).chain(given_up);
+        let mendable = lacking.filter(|&(id, part)| self.has_any_of(part, positions_of(id)));
         let first_local = manifest.first_local();
-        let first = mendable
-            .map(|it| it.id.segment.first)
-            .min()
-            .unwrap_or(first_local);
+        let first = mendable.fold(first_local, |first, it| first.min(it.0.first));
+        let on_disks = self.ends.last().copied().unwrap_or_default();
+        self.expected_until = on_disks.max(timeline.start_of(first_local));
+        let uploads = (self.holdings.iter()).filter(|it| matches!(it.place, Place::Upload { .. }));
+        self.ends.extend(uploads.map(|it| it.positions.end));
         for segment in manifest.overlapping(first..first_local).iter() {
             self.holdings.push(Holding {
                 positions: positions_of(segment.id),
@@ -82,10 +108,25 @@ impl Refill {
         let timeline = State::at(&base.checkpoint).timeline;
         move |object| {
             let SegmentId { first, last, .. } = object.id.segment;
-            let (start, end) = (timeline.start_of(first), timeline.end_of(last));
-            (self.holdings.iter())
-                .any(|it| start.max(it.positions.start) < end.min(it.positions.end))
+            self.has_any_of(
+                object.id.piece,
+                timeline.start_of(first)..timeline.end_of(last),
+            )
         }
+    }
+
+    fn has_any_of(&self, part: Piece, positions: Range<GroupTime>) -> bool {
+        let is_lost = |it: &Holding| match it.place {
+            Place::Segment { segment, .. } | Place::Store(segment) => segment.lost.contains(part),
+            _ => false,
+        };
+        (self.holdings.iter()).any(|it| it.has_any_of(part, positions.clone()) && !is_lost(it))
+    }
+
+    /// Those that each have all of `positions`.
+    pub fn holdings_of(&self, positions: &Range<GroupTime>) -> impl Iterator<Item = &Holding> {
+        (self.holdings.iter())
+            .filter(|it| it.positions.start <= positions.start && positions.end <= it.positions.end)
     }
 
     /// The old group's archived segment that has just this id and these positions.
@@ -111,7 +152,13 @@ impl Refill {
                     .iter()
                     .filter(|it| it.positions.contains(&from)),
             );
-            fitting.sort_by_key(|it| std::cmp::Reverse(it.positions.end.min(positions.end)));
+            fitting.sort_by_key(|it| {
+                let is_unlisted = matches!(it.place, Place::Upload { .. });
+                (
+                    is_unlisted,
+                    std::cmp::Reverse(it.positions.end.min(positions.end)),
+                )
+            });
             let mut tries = fitting.into_iter();
             let Some((end, next)) =
                 tries.find_map(|it| Some((it.positions.end, open(it).transpose()?)))

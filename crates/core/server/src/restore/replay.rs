@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{LogId, LogPosition, ManifestChange, Milestone, Segment, ServerId};
+use directory::{LogId, LogPosition, ManifestChange, Milestone, SPARE_REPLICAS, Segment, ServerId};
 use keys::GroupTime;
 use replication::SavedLog;
 use wire::ShardId;
@@ -28,9 +28,6 @@ pub struct Replayed {
     /// The reports from here on are in `entries`.
     pub(super) logged_from: GroupTime,
     pub(super) entries: Vec<Drafted>,
-    /// The entries of a log that begins later than the checkpoint ends, with their indexes. They cannot be applied.
-    pub(super) beyond_a_gap: Vec<(u64, Bytes)>,
-    has_a_gap: bool,
     /// The segments that it has listed since its checkpoint, with their positions.
     pub(super) segments: Vec<(Segment, Range<GroupTime>)>,
     /// The entries up to this one are known to be committed.
@@ -106,14 +103,6 @@ impl Replayed {
             entries.push(Drafted { at, time, bytes });
         }
         segments.extend(local_segments(&state));
-        let has_a_gap = (log.entries.first())
-            .map_or(log.hard_state.commit > checkpointed.index, |it| {
-                it.index > checkpointed.index + 1
-            });
-        let beyond_a_gap = (log.entries.iter().filter(|_| has_a_gap))
-            .filter_map(|it| Some((it.index, decompress(replication::proposal_in(it)?)?)))
-            .filter(|(_, entry)| is_readable(entry))
-            .collect();
         let placement = group.layout.placement(LogId::Shard(shard))?;
         (state.stage != Stage::Importing && state.time > GroupTime(0)).then(|| Self {
             checkpoint: Checkpoint {
@@ -122,8 +111,6 @@ impl Replayed {
                 ..memtable.as_if_flushed(checkpoint).make_quietly()
             },
             ended_nothing_after,
-            beyond_a_gap,
-            has_a_gap,
             committed,
             server,
             heard_term: log.hard_state.term,
@@ -139,9 +126,26 @@ impl Replayed {
         })
     }
 
-    /// Whether its checkpoint is older than its log needs, as when a running server flushes while it is being copied.
-    pub fn has_a_gap(&self) -> bool {
-        self.has_a_gap
+    /// For a directory that was copied before this shard closed.
+    pub fn list_children_in(&self, shard: ShardId, record: &mut Arc<GroupRecord>) {
+        let is_unsplit = record
+            .layout
+            .shards
+            .get(&shard)
+            .is_some_and(|it| it.children.is_none());
+        if let Some(children) = self.state.stage.closed_to().filter(|_| is_unsplit) {
+            Arc::make_mut(&mut Arc::make_mut(record).layout).note_closed(shard, children, u16::MAX);
+        }
+    }
+
+    /// Whether an unsafe recovery has cut its log, and has yet to find the servers to take a report.
+    pub(super) fn awaits_repair(&self) -> bool {
+        let voters = self.holders.difference(&self.group.layout.removed).count();
+        let last_cut = self.state.manifest.cuts.last();
+        voters <= SPARE_REPLICAS
+            && last_cut.is_some_and(|it| {
+                it.recovery > 0 && !it.is_inherited && it.end == self.state.reports_end()
+            })
     }
 
     /// Its last entry that a leader drafted.

@@ -6,30 +6,137 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{Cut, Milestone, SPARE_REPLICAS, Segment, Stretch};
+use directory::{Cut, Milestone, Phase, SPARE_REPLICAS, Segment, Stretch};
 use keys::GroupTime;
 use wire::ShardId;
 
 use super::{
+    Tail,
     refill::{Holding, Place, Refill},
     replay::{Drafted, Replayed},
 };
-use crate::{Backup, GroupRecord, shard::state::State};
+use crate::{
+    Backup, GroupRecord, Rank,
+    shard::state::{Stage, State, restore::Restored},
+};
 
-/// `None` if there is no source.
+/// What the disks have of one shard.
+#[derive(Default)]
+pub struct OnDisks {
+    pub replicas: Vec<Replayed>,
+    pub tails: Vec<Tail>,
+}
+
+type Merged = BTreeMap<ShardId, (Backup, Option<Refill>)>;
+
+/// A shard that no disk has keeps its backup, and has no refill.
 pub fn merge(
+    backups: BTreeMap<ShardId, Backup>,
+    disks: impl IntoIterator<Item = (ShardId, OnDisks)>,
+) -> Merged {
+    let mut by_shard = BTreeMap::<_, OnDisks>::new();
+    let mut unlisted = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for (shard, OnDisks { replicas, tails }) in disks {
+        let all = by_shard.entry(shard).or_default();
+        all.replicas.extend(replicas);
+        for tail in tails {
+            if tail.group.layout.shards.contains_key(&shard) {
+                all.tails.push(tail);
+            } else if let Some(heir) = tail.listed_ancestor() {
+                unlisted
+                    .entry(heir)
+                    .or_default()
+                    .entry(shard)
+                    .or_default()
+                    .push(tail);
+            }
+        }
+    }
+    for (heir, descendants) in unlisted {
+        let tails = &mut by_shard.entry(heir).or_default().tails;
+        tails.extend(Tail::of_descendants(descendants.into_values()));
+    }
+    by_shard.retain(|_, it| !it.replicas.is_empty() || !it.tails.is_empty());
+    let mut merged = Merged::from_iter(backups.into_iter().map(|(id, it)| (id, (it, None))));
+    // A parent's id is lower than its children's.
+    for (shard, mut disks) in by_shard {
+        disks.tails.sort_by_key(Tail::order);
+        let backup = merged.remove(&shard).map(|it| it.0);
+        let made = match backup.is_some() || !disks.replicas.is_empty() {
+            true => merge_one(shard, backup, &disks),
+            false => merge_tails_alone(shard, &disks, &merged),
+        };
+        merged.extend(made.map(|(base, refill)| (shard, (base, Some(refill)))));
+    }
+    merged
+}
+
+/// For a shard that no checkpoint has. `None` unless its log or a directory shows that it has opened.
+fn merge_tails_alone(shard: ShardId, disks: &OnDisks, others: &Merged) -> Option<(Backup, Refill)> {
+    fn at_first(shard: ShardId, group: &GroupRecord, others: &Merged) -> Option<Restored> {
+        let listed = group.layout.shards.get(&shard)?;
+        Some(match (others.get(&shard), listed.parent) {
+            (Some((it, _)), _) => super::read(it),
+            (None, Some(up)) => at_first(up, group, others)?.child(up, shard, listed.bucket),
+            (None, None) => Restored::empty(shard),
+        })
+    }
+    let group = (disks.tails.iter().map(|it| &*it.group)).max_by_key(|it| it.recency())?;
+    let log_number = group.layout.shards.get(&shard)?.log_number;
+    let checkpoint = at_first(shard, group, others)?.into_start_of_log(log_number);
+    let State { time, calendar, .. } = State::at(&checkpoint);
+    let start = Backup {
+        shard,
+        rank: Rank {
+            time,
+            ..Rank::default()
+        },
+        date: calendar.date_of(time),
+        group: group.clone(),
+        checkpoint,
+        tag: None,
+    };
+    let gap_from = Some(start.date);
+    let (base, refill) = merge_one(shard, Some(start), disks)?;
+    let has_opened = group.layout.phase(shard) >= Some(Phase::Open)
+        || !refill.holdings.is_empty()
+        || !refill.ended.is_empty()
+        || base.manifest()?.erasures.count() > 0;
+    has_opened.then_some((base, Refill { gap_from, ..refill }))
+}
+
+/// `None` if there is neither a backup nor a replica.
+fn merge_one(
     shard: ShardId,
     backup: Option<Backup>,
-    replicas: &[Replayed],
+    OnDisks { replicas, tails }: &OnDisks,
 ) -> Option<(Backup, Refill)> {
     let stored = backup.map(|it| (State::at(&it.checkpoint), it));
-    let chosen = best_of(replicas)
+    // Such a recovery has given out no number again, so it need not cost the reports that it was about to give up.
+    let is_forestalled = |short: &Replayed| {
+        let end = short.state.reports_end();
+        let mut others = (replicas.iter().map(|it| &it.state)).chain(stored.iter().map(|it| &it.0));
+        short.awaits_repair()
+            && others.any(|it| it.reports_end() > end && parting(it, &short.state) >= Some(end))
+    };
+    let chosen = best_of(replicas.iter().filter(|it| !is_forestalled(it)))
         .filter(|disk| (stored.iter()).all(|(state, it)| goes_on_from(disk, state, it)));
     let mut base = match chosen {
         Some(disk) => disk.as_backup(shard),
         None => stored.as_ref()?.1.clone(),
     };
     let state = State::at(&base.checkpoint);
+    let (before, base_end) = (base.checkpoint.clone(), super::last_entry(&base));
+    let last = chosen.map_or(base_end, Replayed::last);
+    let is_a_fork = |tail: &Tail| {
+        let has_parted = |it: &State| parting(it, &state).is_some_and(|at| at <= it.time);
+        (tail.earlier.iter()).any(|it| it.stage != Stage::Importing && has_parted(it))
+    };
+    let own_tails = || tails.iter().filter(|it| !is_a_fork(it));
+    let mut end = last;
+    let (later, gaps): (Vec<_>, Vec<_>) = own_tails()
+        .filter_map(|it| it.extend(&mut base, &mut end))
+        .unzip();
     let mut restored = super::read(&base);
 
     // The root key has accepted the loss of earlier stretches, but their endings count until the base has repeated them.
@@ -64,14 +171,18 @@ pub fn merge(
         }
         forked_at.inspect(|at| restored.lose_the_dates_at(theirs, *at..after(theirs.time)));
     }
-    for replica in replicas {
-        if stretch(&replica.state, &replica.group) >= repeated_before {
-            ended.extend(restored.take_endings_in(&replica.beyond_a_gap));
-        }
+    for tail in tails {
+        let recoveries = (tail.earlier.as_ref()).map(|it| it.ledger.unsafe_recoveries());
+        let recoveries = recoveries.unwrap_or(tail.group.layout.unsafe_recoveries.count);
+        let counts = (tail.group.signed.history_rank(), recoveries) >= repeated_before;
+        let forked = tail.entries.iter();
+        let forked = forked.filter(|it| counts && state.line_ends_after(it.time).is_none());
+        let lacking = forked.chain(tail.beyond(&state, last)).map(|it| &it.bytes);
+        ended.extend(restored.take_endings_in(&Vec::from_iter(lacking), &before));
     }
     restored.doubt_every_blackout();
 
-    let mut commits = commits_in(&state, super::last_entry(&base), &state);
+    let mut commits = commits_in(&state, base_end, &state);
     if let Some((theirs, backup)) = &stored {
         commits.extend(commits_in(theirs, super::last_entry(backup), &state));
     }
@@ -84,14 +195,23 @@ pub fn merge(
     {
         holdings.extend(archived_by(theirs, &state));
     }
-    let mut ends = BTreeSet::new();
+    let (mut ends, mut partings, mut forks) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
     for replica in replicas {
+        // A disk's present replica comes after any that were overtaken.
+        let parted = parting(&replica.state, &state).unwrap_or(GroupTime(u64::MAX));
+        partings.insert(replica.disk, parted);
+        forks.extend((parted <= replica.state.time).then_some(replica.disk));
         let end = match chosen.is_some_and(|it| std::ptr::eq(it, replica)) {
             true => after(state.time),
             false => end_of_agreement(replica, &state, &commits, chosen, replicas),
         };
         ends.insert(end);
         holdings.extend(holdings_of(replica, &state, end));
+    }
+    let earlier = own_tails().filter_map(|it| it.holding((&state, last), &commits, replicas));
+    for holding in earlier.chain(later) {
+        ends.insert(holding.positions.end);
+        holdings.push(holding);
     }
     let until = ends.last().copied().unwrap_or_default();
     if chosen.is_none() && (1..state.timeline.end.0).contains(&until.0) {
@@ -110,10 +230,13 @@ pub fn merge(
     Some((
         base,
         Refill {
-            wanted: Vec::new(),
             ends,
+            partings,
+            forks,
             holdings,
             ended,
+            gap_from: gaps.into_iter().flatten().next(),
+            ..Refill::default()
         },
     ))
 }
@@ -125,13 +248,13 @@ fn stretch(state: &State, group: &GroupRecord) -> Stretch {
     )
 }
 
-fn after(time: GroupTime) -> GroupTime {
+pub(super) fn after(time: GroupTime) -> GroupTime {
     GroupTime(time.0 + 1)
 }
 
 /// The one that Raft would elect. But snapshots that serve nobody still hold elections, so a log that is only the start
 /// of another is left out first, whatever its term.
-fn best_of(replicas: &[Replayed]) -> Option<&Replayed> {
+fn best_of<'a>(replicas: impl Iterator<Item = &'a Replayed> + Clone) -> Option<&'a Replayed> {
     let stretch = |it: &Replayed| stretch(&it.state, &it.group);
     let is_start_of = |short: &Replayed, long: &Replayed| {
         let last = short.last();
@@ -139,8 +262,8 @@ fn best_of(replicas: &[Replayed]) -> Option<&Replayed> {
             && last.index < long.last().index
             && (last.index <= long.checkpointed.index || long.logs(last, short.state.time))
     };
-    (replicas.iter())
-        .filter(|it| !replicas.iter().any(|other| is_start_of(it, other)))
+    (replicas.clone())
+        .filter(|it| !replicas.clone().any(|other| is_start_of(it, other)))
         .max_by_key(|it| (stretch(it), it.last_term, it.last().index))
 }
 

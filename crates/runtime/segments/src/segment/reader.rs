@@ -70,6 +70,12 @@ impl<'a> Part<'a> {
         })
     }
 
+    /// For a file whose length is not known, as when it is decoded with no manifest.
+    pub fn description_in(source: &Source<'_>) -> Option<Description> {
+        let header = source.read_at(0, HEADER_BYTES).ok()?;
+        Some(Header::decode(header.first_chunk()?).ok()?.description())
+    }
+
     /// Reads only row groups from `source`. Any fault in `indexes` is [`Error::Unreadable`], so that it is
     /// never taken for damage to the part itself.
     pub fn open_with_indexes(
@@ -201,6 +207,24 @@ impl<'a> Part<'a> {
             }
         }
         Ok(sessions)
+    }
+
+    /// Shows `visit` the reports of every page that is not damaged, in order. Returns whether all were sound.
+    pub fn visit_sound_pages(
+        &self,
+        mut visit: impl FnMut(crate::Report<&[u8]>) -> Result<(), Error>,
+    ) -> Result<bool, Error> {
+        let (mut pages, mut is_whole) = (self.pages(FIRST_KEY)?, true);
+        loop {
+            match pages.next_page() {
+                Ok(Some(page)) => (0..)
+                    .map_while(|it| page.report(it))
+                    .try_for_each(&mut visit)?,
+                Ok(None) => return Ok(is_whole),
+                Err(Error::Damaged { .. }) => is_whole = false,
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// The last entry of an index before the first that `is_reached` refuses. It parses no further.

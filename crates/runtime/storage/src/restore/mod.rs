@@ -1,8 +1,11 @@
 //! The parts of a restore that touch a store or a disk. [`server::restore`] decides the rest.
 
+mod damaged;
 mod disks;
 pub mod note;
+mod refill;
 mod stores;
+mod unlisted;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,8 +24,10 @@ use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::{
-    disks::{Contents, StoppedDisk, refill},
+    disks::{Contents, StoppedDisk},
+    refill::refill,
     stores::Stores,
+    unlisted::Vouchers,
 };
 use crate::{
     DataDir, Failure,
@@ -40,12 +45,34 @@ use crate::{
 const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
 pub const PING_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Decides which of `base`'s segments are written again, from the disks' `refill` and from unlisted parts. `None` if no
+/// disk has the shard and no upload is of use, and `base` is then as it was.
+pub fn plan(
+    stores: &Stores,
+    vouchers: &Vouchers,
+    disks: &[StoppedDisk],
+    base: &mut Backup,
+    refill: Option<Refill>,
+) -> Result<Option<Refill>, Error> {
+    let (uploads, has_disks) = (unlisted::uploads(stores, base, vouchers)?, refill.is_some());
+    if uploads.is_empty() && !has_disks {
+        return Ok(None);
+    }
+    let (mut refill, mut planned) = (refill.unwrap_or_default(), base.clone());
+    let segments = unlisted::segments(&refill, base, disks);
+    refill.add_unlisted(&mut planned, segments.into_iter().chain(uploads).collect());
+    refill.plan(&mut planned, &missing(stores.own, base, &refill)?);
+    Ok((has_disks || !refill.wanted.is_empty()).then(|| {
+        *base = planned;
+        refill
+    }))
+}
+
 /// The objects that `backup` names and that the store lacks, or has cut short, for [`Refill::plan`]. Those that
 /// `refill` might mend are read, and count too if they are garbled.
 ///
-/// One that a lost purge has replaced is mended by the new group, from that version. It must keep its flushes' numbers for
-/// that, so none before it is given.
-pub fn missing(store: &Store, backup: &Backup, refill: &Refill) -> Result<Vec<Object>, Error> {
+/// One that a lost purge has replaced is mended by the new group, from that version, so it does not count.
+fn missing(store: &Store, backup: &Backup, refill: &Refill) -> Result<Vec<Object>, Error> {
     let listed = store.list(&Object::folder(backup.group.id, backup.shard))?;
     let mut by_flush = BTreeMap::<_, Vec<_>>::new();
     for it in listed {
@@ -72,12 +99,11 @@ pub fn missing(store: &Store, backup: &Backup, refill: &Refill) -> Result<Vec<Ob
         {
             continue;
         }
-        missing.push(object);
+        let mut is_replaced = false;
         for (version, _) in there.iter().filter(|it| is_purged_further(it.0)) {
-            if vouchers::is_as_vouched(store, group, shard, *version)? {
-                missing.clear();
-            }
+            is_replaced |= vouchers::is_as_vouched(store, group, shard, *version)?;
         }
+        missing.extend((!is_replaced).then_some(object));
     }
     Ok(missing)
 }
@@ -168,6 +194,7 @@ pub fn salvage(
                 missing,
                 damaged: Vec::new(),
                 refilled: Vec::new(),
+                lacks: Vec::new(),
             });
         }
         // A store that is not mounted lacks everything, and may be back by now.
@@ -190,6 +217,7 @@ pub fn salvage(
                     missing,
                     damaged: Vec::new(),
                     refilled: Vec::new(),
+                    lacks: Vec::new(),
                 });
             }
         }

@@ -57,6 +57,11 @@ impl Calendar {
         }
     }
 
+    pub fn forget_after(&mut self, position: GroupTime) {
+        self.steps.retain(|it| it.0 <= position);
+        self.blackouts.retain(|it| it.end <= position);
+    }
+
     /// Oldest first. The first is from position 0 to the first entry of the root's log.
     pub fn blackouts(&self) -> &[Range<GroupTime>] {
         &self.blackouts

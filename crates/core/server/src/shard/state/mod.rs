@@ -5,6 +5,7 @@
 //! [`State`] is all the rest, which every replica keeps up to date.
 
 pub mod alarms;
+pub mod bridge;
 pub mod calendar;
 mod chains;
 mod checkpoint;
@@ -267,6 +268,16 @@ impl State {
         self.timeline.end.max(self.inherited_until)
     }
 
+    /// A log that has this one's entry at `position` has all of them until the position returned, since logs part only
+    /// at a blackout or a cut. `None` if this log had no entry then, so that the other has forked from it.
+    pub fn line_ends_after(&self, position: GroupTime) -> Option<GroupTime> {
+        let blackouts = self.calendar.blackouts().iter();
+        let blackouts = blackouts.map(|it| GroupTime(it.start.0 + 1)..it.end);
+        let breaks = blackouts.chain(self.manifest.cuts.iter().map(|it| it.end..it.at));
+        let next = breaks.filter(|it| position < it.end).map(|it| it.start);
+        Some(next.min().unwrap_or(GroupTime(u64::MAX))).filter(|it| position < *it)
+    }
+
     /// What readers are told of a session.
     pub fn summary(&self, id: SessionId, session: &Session, name: Option<&str>) -> Summary {
         Summary {
@@ -399,6 +410,11 @@ fn commands_in(entry: &Bytes) -> Vec<Command> {
 /// Whether an entry, as it is in the log, saves any report.
 pub fn has_reports(entry: &Bytes) -> bool {
     decompress(entry).is_some_and(|it| is_readable(&it) && reports_in(&it).next().is_some())
+}
+
+/// Whether a shard had saved any report by a checkpoint that [is readable](is_readable_checkpoint).
+pub fn has_reports_at(checkpoint: &Checkpoint) -> bool {
+    State::at(checkpoint).reports > 0
 }
 
 /// The manifest in a checkpoint, if it is a shard's.

@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use directory::{
-    Bucket, Child, Directory, GivenUp, LogPosition, Milestone, Object, Piece, Pieces, REPLICAS,
-    Segment, SegmentId, ServerId,
+    Bucket, Child, Directory, GivenUp, Lack, LogPosition, ManifestChange, Milestone, Object, Piece,
+    Pieces, REPLICAS, Segment, SegmentId, ServerId,
 };
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
@@ -125,6 +125,14 @@ impl Restored {
         }
     }
 
+    /// For one that has no checkpoint, and is about to be taken on over what is left of its log.
+    pub fn into_start_of_log(mut self, log_number: u64) -> Checkpoint {
+        self.state.time = self.split_at.unwrap_or(self.state.time);
+        self.state.calendar.forget_after(self.state.time);
+        self.state.ledger.log_number = Some(log_number);
+        self.into_checkpoint()
+    }
+
     /// For a shard that has been given up. If it had no backup then, it has forgotten the sessions whose earlier reports
     /// its ancestors have. So it takes those of `opened`, which is itself as its parent would make it. They are revoked,
     /// like all that such a shard knows of.
@@ -199,16 +207,28 @@ impl Restored {
             .collect()
     }
 
-    /// Likewise for those of a log's `entries`, with their indexes, that are later than all of ours.
-    pub fn take_endings_in(&mut self, entries: &[(u64, Bytes)]) -> Vec<SessionId> {
+    /// Likewise for `entries` that it lacks. `before` has its sessions as they were before any of those.
+    pub fn take_endings_in(&mut self, entries: &[&Bytes], before: &Checkpoint) -> Vec<SessionId> {
         let (mut ended, mut erased) = (Vec::new(), Vec::new());
-        let ours = (self.state.time, self.last.index);
-        let later = entries
-            .iter()
-            .filter_map(|(index, entry)| Records::of(entry).filter(|it| (it.time, *index) > ours));
-        for (until, record) in later.flat_map(|it| std::iter::repeat(it.time).zip(it)) {
+        if entries.is_empty() {
+            return ended;
+        }
+        let key_serials = BTreeMap::from_iter(before.sessions.rows().map(|row| {
+            let generation = session_snapshot::decode(row).generation.get();
+            (session_snapshot::id_in(row), generation.key_serial())
+        }));
+        let entries = entries.iter().filter_map(|it| Records::of(it));
+        for (until, record) in entries.flat_map(|it| std::iter::repeat(it.time).zip(it)) {
             match record {
                 Record::Revoke { session } | Record::ReplaceKey { session, .. } => {
+                    ended.push(session)
+                }
+                // Its key was replaced in a gap.
+                Record::Open {
+                    session,
+                    generation,
+                    ..
+                } if generation.key_serial() != *key_serials.get(&session).unwrap_or(&0) => {
                     ended.push(session)
                 }
                 Record::Command(super::Command::Erase {
@@ -281,7 +301,12 @@ impl Restored {
     }
 
     #[must_use]
-    pub fn refilled_with(mut self, segments: &[Segment]) -> Self {
+    pub fn refilled_with(mut self, segments: &[Segment], lacks: &[(SegmentId, Lack)]) -> Self {
+        for &(id, lack) in lacks {
+            self.newly_lost
+                .push((Piece::of(lack.session).into(), self.positions_of(id)));
+            Arc::make_mut(&mut self.state.manifest).apply(ManifestChange::LoseReports(id, lack));
+        }
         for segment in segments {
             let listed = self.state.manifest.segment_of(segment.id.last);
             let lost = segment.lost - listed.map_or(Pieces::NONE, |it| it.lost);

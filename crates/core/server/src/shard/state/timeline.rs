@@ -100,6 +100,11 @@ impl Timeline {
         before.map_or(self.starts, |place| self.ends()[place].1)
     }
 
+    /// False if `flush` is joined to the one before it, or that one is yet to be made.
+    pub fn knows_start_of(&self, flush: u64) -> bool {
+        self.first_after(self.place_of(flush)) >= flush
+    }
+
     /// Whether any report in a flush would go.
     pub fn would_expire(&self, expire_before: GroupTime) -> bool {
         self.end_after(self.places_until(expire_before)) > self.starts

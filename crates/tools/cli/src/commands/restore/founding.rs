@@ -80,11 +80,19 @@ pub(super) fn run(
         super::revoked::sessions(args, old_dir, &survey, &added, &mut draft.founding)?;
     let refills = survey.shards.values().filter_map(|it| it.refill.as_ref());
     revoked.extend(refills.flat_map(|it| &it.ended));
-    let plan_shards = |salvage: &_, date, layout: &mut _| {
-        restore::restore(salvage, &added, &revoked, date, layout).map_err(|error| match error {
+    let plan_shards = |survey: &Survey, salvage: &_, date, layout: &mut _| {
+        let planned = restore::restore(salvage, &added, &revoked, date, layout);
+        let mut planned = planned.map_err(|error| match error {
             RestoreError::Layout(error) => error.into(),
             RestoreError::Misfit(shard) => misfit(shard),
-        })
+        })?;
+        for (id, shard) in &mut planned {
+            if let Some(gap) = survey.gap_before(*id) {
+                shard.lost_from = shard.lost_from.or(shard.known_until);
+                shard.known_until = Some(gap).filter(|it| it.0 > 0);
+            }
+        }
+        anyhow::Ok(planned)
     };
 
     // Tried once before anything is copied, since that may take hours.
@@ -93,6 +101,7 @@ pub(super) fn run(
         .iter()
         .map(|(&shard, it)| (shard, foresee(it)));
     let foreseen = plan_shards(
+        &survey,
         &foreseen.collect(),
         now(),
         &mut draft.founding.layout.clone(),
@@ -124,7 +133,7 @@ pub(super) fn run(
         salvage
             .values()
             .map(|it| &it.backup)
-            .filter(|it| it.tag.is_some())
+            .filter(|it| it.tag != survey.shards[&it.shard].backup.tag)
     };
     survey.tags.check(salvaged())?;
     survey.tags.check_none_has_ended(salvaged())?;
@@ -135,7 +144,7 @@ pub(super) fn run(
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
     let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
-    let shards = plan_shards(&salvage, restored_at, &mut draft.founding.layout)?;
+    let shards = plan_shards(&survey, &salvage, restored_at, &mut draft.founding.layout)?;
     if survey.backed_up.is_empty() {
         draft.skip_prefixes(args.skip_prefixes);
     }
@@ -252,7 +261,7 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
 fn describe_loss(
     shards: &BTreeMap<ShardId, RestoredShard>,
     unknown: &BTreeSet<ShardId>,
-    Survey {
+    survey @ Survey {
         record,
         lost_stores,
         damaged_files,
@@ -289,6 +298,15 @@ fn describe_loss(
             "\nNo backup or disk has shards {}. They would be made from their parents, and lack EVERY report, revocation, \
              replaced key and erasure since they were split off.",
             text::list(children)
+        );
+    }
+    let has_a_gap = |it: &&ShardId| survey.gap_before(**it).is_some();
+    let with_gaps = Vec::from_iter(survey.shards.keys().filter(has_a_gap));
+    if !with_gaps.is_empty() {
+        loss += &format!(
+            "\nThe sources of shards {} have reports from after a gap in their logs. Those would be kept, but a vehicle that \
+             was revoked in the gap would be accepted.",
+            text::list(with_gaps)
         );
     }
     let given_up = &record.layout.unsafe_recoveries.shards;

@@ -25,14 +25,7 @@ pub(super) fn gather(
     let style = ProgressStyle::with_template("{msg} {bytes} of {total_bytes}, {eta} to go")?;
     let bar = ProgressBar::new(manifests.map(|it| it.archived_bytes()).sum()).with_style(style);
     bar.set_message(to.map_or("reading", |_| "copying"));
-    let stores_of = |shard: ShardId| {
-        let own = survey.shards[&shard].store;
-        let others = from.iter().filter(|it| it.url != own.url);
-        Stores {
-            own: &own.store,
-            others: others.map(|it| &it.store).collect(),
-        }
-    };
+    let stores_of = |shard: ShardId| stores_with(survey.shards[&shard].store, from);
     let copy = |shard, base: &Base| {
         let (stores, progress) = (stores_of(shard), |bytes| bar.inc(bytes));
         // A store that was given as --to has nothing of the old group's to copy.
@@ -52,10 +45,10 @@ pub(super) fn gather(
     };
     let refill = |shard, mut salvage: Salvage| {
         let (Base { backup, refill, .. }, stores) = (&survey.shards[&shard], stores_of(shard));
-        if let Some(refill) = refill {
+        // A running group's later backup may have taken the place of the one that was planned for.
+        if let Some(refill) = refill.as_ref().filter(|_| salvage.backup.tag == backup.tag) {
             let progress = |bytes| (bar.inc_length(bytes), bar.inc(bytes)).0;
-            salvage.refilled =
-                storage::restore::refill((&stores, to), backup, refill, &survey.disks, progress)?;
+            storage::restore::refill((&stores, to), &mut salvage, refill, &survey.disks, progress)?;
         }
         if let Some(to) = to {
             salvage.damaged = storage::restore::read_back(stores.own, to, &salvage)?;
@@ -73,6 +66,14 @@ pub(super) fn gather(
     })
 }
 
+pub(super) fn stores_with<'a>(own: &'a Source, from: &'a [Source]) -> Stores<'a> {
+    let others = from.iter().filter(|it| it.url != own.url);
+    Stores {
+        own: &own.store,
+        others: others.map(|it| &it.store).collect(),
+    }
+}
+
 /// As it will be if the store has every object, and the disks every piece.
 pub(super) fn foresee(base: &Base) -> Salvage {
     let wanted = base.refill.iter().flat_map(|it| &it.wanted);
@@ -82,6 +83,7 @@ pub(super) fn foresee(base: &Base) -> Salvage {
         copies: Vec::new(),
         missing: Vec::new(),
         damaged: Vec::new(),
+        lacks: Vec::new(),
         refilled: wanted.map(|(it, _)| Segment { archived, ..*it }).collect(),
     }
 }
@@ -110,12 +112,23 @@ pub(super) fn what_is_lacking(
         ));
     }
     let lacks_some = |(id, base): &(&ShardId, &Base)| {
-        let wanted = base.refill.iter().flat_map(|it| &it.wanted);
-        (wanted.zip(&salvage[id].refilled))
-            .any(|((listed, _), made)| !listed.lost.contains(made.lost))
+        let Some(refill) = &base.refill else {
+            return false;
+        };
+        let mut made = refill.wanted.iter().zip(&salvage[id].refilled);
+        !salvage[id].lacks.is_empty()
+            || made.any(|((listed, positions), made)| {
+                positions.start < refill.expected_until && !listed.lost.contains(made.lost)
+            })
     };
     let lacking = Vec::from_iter(survey.shards.iter().filter(lacks_some).map(|it| it.0));
-    if !lacking.is_empty() {
+    if !lacking.is_empty() && survey.disks.is_empty() {
+        losses.push(format!(
+            "The store lacks objects of shards {}, or has them garbled, and its other uploads have only some of their \
+             reports. The rest would be lost too.",
+            text::list(&lacking)
+        ));
+    } else if !lacking.is_empty() {
         losses.push(format!(
             "The disks lack some of the earlier reports of shards {}, which would be lost too. Any three disks of a shard's \
              five have all that it had not archived, so give more if you can, and put back any objects that the store has lost.",

@@ -14,11 +14,15 @@ use server::{
     Backup, GroupRecord,
     restore::{self, Refill},
 };
-use storage::{OpenError, restore::StoppedDisk};
+use storage::{
+    OpenError,
+    restore::{StoppedDisk, Vouchers},
+};
 use wire::ShardId;
 
 use super::{
-    Restore, date, for_each,
+    Restore, date,
+    history::stores_with,
     stores::{Source, check_is_new, groups_of_the_root, read_backups},
     tags::Tags,
 };
@@ -117,21 +121,9 @@ impl<'a> Survey<'a> {
              and for the others give --trust-removed-disks",
             text::servers(&Vec::from_iter(suspect))
         );
-        let (mut replicas, damaged_files) = replay(&disks, &record)?;
-        let shards = BTreeSet::from_iter(found.keys().chain(replicas.keys()).copied());
-        let inputs = shards.into_iter().map(|id| {
-            let backup = found.get(&id).map(|it| it.0.clone());
-            (id, (backup, replicas.remove(&id)))
-        });
-        let mut bases = for_each(inputs.collect(), |id, (backup, replicas)| {
-            match replicas {
-                Some(replicas) => {
-                    restore::merge(id, backup, &replicas).map(|(it, refill)| (it, Some(refill)))
-                }
-                None => backup.map(|it| (it, None)),
-            }
-            .context("it has no source")
-        })?;
+        let (on_disks, damaged_files) = replay(&disks, &record)?;
+        let backups = found.iter().map(|(&id, it)| (id, it.0.clone()));
+        let mut bases = restore::merge(backups.collect(), on_disks);
         ensure!(
             !bases.is_empty(),
             "neither the disks nor the stores have any shard of group {group:016x}{}",
@@ -168,7 +160,15 @@ impl<'a> Survey<'a> {
                 "{region} goes on with the store that it has, so give it no --to"
             );
         }
-        let with_its_store = |(id, (mut backup, mut refill)): (_, (Backup, Option<Refill>))| {
+        let vouchers = Vouchers {
+            roots: &tags.roots.clone(),
+            since: if tags.trusts_earlier {
+                Default::default()
+            } else {
+                tags.cure
+            },
+        };
+        let with_its_store = |(id, (mut backup, refill)): (_, (Backup, Option<Refill>))| {
             let region = region_of(&backup)?;
             let store = *stores.get(region).with_context(|| {
                 let named = region.0.as_ref().map_or(String::new(), |it| format!("{it}="));
@@ -177,10 +177,14 @@ impl<'a> Survey<'a> {
                      be a folder that all its servers share"
                 )
             })?;
-            if let Some(refill) = &mut refill {
-                let missing = storage::restore::missing(&store.store, &backup, refill);
-                refill.plan(&mut backup, &missing.with_context(|| store.url.clone())?);
-            }
+            let refill = storage::restore::plan(
+                &stores_with(store, sources),
+                &vouchers,
+                &disks,
+                &mut backup,
+                refill,
+            );
+            let refill = refill.with_context(|| store.url.clone())?;
             anyhow::Ok((
                 id,
                 Base {
@@ -204,6 +208,13 @@ impl<'a> Survey<'a> {
             lost_stores: forgotten,
             damaged_files,
         })
+    }
+
+    /// The first date from which no source has some entries of the log that `shard` goes on from, though one has later entries.
+    pub fn gap_before(&self, shard: ShardId) -> Option<api::WallTime> {
+        let mut bases = self.record.layout.ancestry(shard);
+        let base = bases.find_map(|it| self.shards.get(&it))?;
+        base.refill.as_ref()?.gap_from
     }
 
     pub fn backups(&self) -> impl Iterator<Item = &Backup> + Clone {
@@ -251,11 +262,11 @@ fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
     args.disk.iter().map(open).collect()
 }
 
-type Replicas = BTreeMap<ShardId, Vec<restore::Replayed>>;
+type Replicas = Vec<(ShardId, restore::OnDisks)>;
 
 /// Also returns the files that are damaged or missing.
 fn replay(disks: &[StoppedDisk], record: &GroupRecord) -> anyhow::Result<(Replicas, Vec<PathBuf>)> {
-    let (record, mut replicas) = (Arc::new(record.clone()), BTreeMap::<_, Vec<_>>::new());
+    let record = Arc::new(record.clone());
     let replayed = super::in_parallel(
         super::DISK_TASKS_AT_ONCE,
         disks.iter().enumerate().collect(),
@@ -271,10 +282,8 @@ fn replay(disks: &[StoppedDisk], record: &GroupRecord) -> anyhow::Result<(Replic
         .values()
         .flat_map(|it| it.damaged.clone())
         .collect();
-    for (shard, replica) in replayed.into_values().flat_map(|it| it.replicas) {
-        replicas.entry(shard).or_default().push(replica);
-    }
-    Ok((replicas, damaged))
+    let shards = replayed.into_values().flat_map(|it| it.shards);
+    Ok((shards.collect(), damaged))
 }
 
 /// So that a disk may be mounted read-only, and no report is copied.
