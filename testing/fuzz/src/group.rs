@@ -93,6 +93,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         pass_key: keys::PassKey(Secret::new([5; 32])),
         finalisation: None,
         leftover_record: Default::default(),
+        clock_steps: Default::default(),
         archive: None,
         redundancy: Default::default(),
     };

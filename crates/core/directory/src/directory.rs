@@ -58,6 +58,12 @@ pub struct Directory {
         skip_serializing_if = "since_v2::is_left_out"
     )]
     pub leftover_record: LeftoverRecord,
+    #[serde(
+        default,
+        with = "crate::since_v3",
+        skip_serializing_if = "crate::since_v3::is_left_out"
+    )]
+    pub clock_steps: crate::ClockSteps,
 }
 
 impl Directory {

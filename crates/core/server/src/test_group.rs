@@ -72,6 +72,7 @@ pub fn founding() -> Directory {
         pass_key: keys::PassKey(Secret::new([5; 32])),
         finalisation: None,
         leftover_record: Default::default(),
+        clock_steps: Default::default(),
         redundancy: Default::default(),
         archive: None,
     }

@@ -413,6 +413,7 @@ pub(crate) fn first_directory(
         pass_key: PassKey(Secret::new([0; 32])),
         finalisation: None,
         leftover_record: Default::default(),
+        clock_steps: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

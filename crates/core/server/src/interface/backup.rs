@@ -65,6 +65,8 @@ pub struct GroupRecord {
     /// The URLs of the stores that are [leftovers](directory::Leftover).
     #[serde(with = "directory::since_v3")]
     pub left_stores: BTreeSet<String>,
+    #[serde(with = "directory::since_v3")]
+    pub clock_steps: directory::ClockSteps,
 }
 
 impl Backup {
@@ -147,6 +149,7 @@ impl GroupRecord {
             autosplit: directory.autosplit,
             redundancy: directory.redundancy,
             archive: directory.archive.clone(),
+            clock_steps: directory.clock_steps.clone(),
             blocked_names: directory.blocked_names.clone(),
             left_stores: match directory.group_version() >= GroupVersion::V3 {
                 true => directory.leftover_record.left_stores.clone(),

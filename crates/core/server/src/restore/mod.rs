@@ -174,7 +174,7 @@ pub fn restore(
         let (known_until, lost_from) = (node.known_until(), node.lost_from());
         let sessions = children.map_or(node.sessions(), |_| 0);
         if children.is_none() {
-            node.allow_for_loss(date);
+            node.allow_for_loss(date, &record.clock_steps);
         }
         let (checkpoint, Milestone { term, index }) = node.finish(
             placement.initial_voters,

@@ -157,6 +157,43 @@ pub fn check_is_whole(store: &Store, to: u64, salvage: &Salvage) -> Result<(), E
     }
 }
 
+/// Deletes what an earlier run, with other sources, wrote for the group `to`. No purge would look at those objects.
+pub fn delete_unused(
+    store: &Store,
+    to: u64,
+    salvage: &BTreeMap<ShardId, Salvage>,
+) -> Result<(), Error> {
+    let folders = store.folders_in(&format!("group-{to:016x}"))?;
+    for shard in folders
+        .iter()
+        .filter_map(|it| Some(ShardId(it.strip_prefix("shard-")?.parse().ok()?)))
+    {
+        let (folder, salvage) = (Object::folder(to, shard), salvage.get(&shard));
+        let used = BTreeSet::from_iter(salvage.into_iter().flat_map(new_objects).map(|it| it.0));
+        let manifest = salvage
+            .and_then(|it| it.backup.manifest())
+            .unwrap_or_default();
+        for object in store
+            .names(&folder)?
+            .iter()
+            .filter_map(|it| Object::from_name(it))
+        {
+            // The new group makes a listed object again from what a lost purge left of it.
+            let listed = manifest
+                .segment_of(object.id.segment.last)
+                .filter(|it| it.archived.is_some());
+            let is_a_version = (listed.and_then(|it| it.object(object.id.piece)))
+                .is_some_and(|it| object.is_version_of(it.0));
+            if !(used.contains(&object)
+                || is_a_version && vouchers::is_as_vouched(store, to, shard, object)?)
+            {
+                store.delete(&object.path(to, shard))?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Takes the place of [`salvage`] in a store that has nothing of the old group's, so that purges still find every copy.
 pub fn note_copy(store: &Store, backup: &Backup, to: u64) -> Result<(), Error> {
     let manifest = backup.manifest().expect("it was read");
@@ -203,7 +240,9 @@ pub fn salvage(
         let explains = |later: &Backup| {
             let manifest = later.manifest().expect("it was read");
             // One that has no tag was made with the disks, and no stored one can take its place.
-            backup.tag.is_some() && missing.iter().any(|it| manifest.checksum_of(*it).is_none())
+            backup.tag.is_some()
+                && later.rank > backup.rank
+                && missing.iter().any(|it| manifest.checksum_of(*it).is_none())
         };
         match backups::read(store, from, shard)?.filter(explains) {
             Some(later) => backup = later,

@@ -707,6 +707,7 @@ pub fn directory(version: u64) -> Directory {
         pass_key: keys::PassKey(wire::Secret::new([5; 32])),
         finalisation: None,
         leftover_record: Default::default(),
+        clock_steps: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

@@ -189,6 +189,10 @@ pub(crate) enum Command {
     Workshop(#[serde(serialize_with = "since_v2::variant")] WorkshopChange),
     /// Changes vehicles' mailboxes.
     Mail(#[serde(serialize_with = "since_v2::variant")] Box<super::mail::Dated>),
+    /// Reports that are lost may have had these dates, which no entry that is left shows.
+    LoseDates(
+        #[serde(serialize_with = "directory::since_v3::variant")] std::ops::Range<keys::WallTime>,
+    ),
 }
 
 impl Ledger {
@@ -348,6 +352,7 @@ impl Ledger {
             | Command::RaiseAlarm(..)
             | Command::ClearAlarms(_)
             | Command::Mail(_)
+            | Command::LoseDates(_)
             | Command::Checkpoint
             | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {

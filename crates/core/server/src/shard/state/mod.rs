@@ -197,6 +197,7 @@ impl State {
                 }
                 Command::ClearAlarms(session) => Arc::make_mut(&mut self.alarms).clear(session),
                 Command::Mail(ref change) => Arc::make_mut(&mut self.mail).apply(change, |_| {}),
+                Command::LoseDates(ref dates) => self.lose_dates(dates.clone()),
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.backups += 1,
                 Command::Manifest(change) => {

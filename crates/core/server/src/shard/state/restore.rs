@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use directory::{
-    Bucket, Child, Directory, GivenUp, Lack, LogPosition, ManifestChange, Milestone, Object, Piece,
-    Pieces, REPLICAS, Segment, SegmentId, ServerId,
+    Bucket, Child, ClockSteps, Directory, GivenUp, Lack, LogPosition, ManifestChange, Milestone,
+    Object, Piece, Pieces, REPLICAS, Segment, SegmentId, ServerId,
 };
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
@@ -349,6 +349,9 @@ impl Restored {
 
     pub fn descend_from(&mut self, parent: &Self) {
         self.newly_lost.extend(parent.lost());
+        // The parent's source may be from before its last reports.
+        let uncounted = parent.state.reports_end()..self.state.inherited_until;
+        self.newly_lost.push((Pieces::PARTS, uncounted));
     }
 
     /// The parts and positions of the reports that it counts, and that this restore loses. An earlier restore has told
@@ -373,7 +376,7 @@ impl Restored {
     /// A vehicle that never had the ack of a lost report has the only copy, and would erase it on being shown the
     /// running hash. So that is changed, and the vehicle sends what it holds under new numbers, as after any loss.
     /// It may have missed any number of acks, so that holds even if its last report is sound.
-    pub fn allow_for_loss(&mut self, date: WallTime) {
+    pub fn allow_for_loss(&mut self, date: WallTime, steps: &ClockSteps) {
         let lost = Vec::from_iter(self.lost());
         self.checkpoint.sessions = self.checkpoint.sessions.map(|&(mut row)| {
             let (id, mut session) = (
@@ -406,6 +409,9 @@ impl Restored {
             .offset()
             .time_at(date)
             .max(GroupTime(from.0 + 1));
+        for dates in state.unseen_dates(steps, self.split_at.unwrap_or(from), until) {
+            state.lose_dates(dates);
+        }
         state.timeline.add_reports(GroupTime(until.0 - 1));
         state.time = until;
         state.unknown.push(Unknown::at_least(
@@ -536,6 +542,9 @@ pub(crate) fn begin_again(
         let until = now.max(GroupTime(state.time.0 + 1));
         state.timeline.add_reports(GroupTime(until.0 - 1));
         state.unknown.push(Unknown::exactly(state.time..until));
+        for dates in state.unseen_dates(&directory.clock_steps, state.time, until) {
+            state.lose_dates(dates);
+        }
         state.time = until;
         // So its summaries are true, and a group that is restored from its next backup refuses them too.
         checkpoint.sessions = checkpoint.sessions.map(revoked);

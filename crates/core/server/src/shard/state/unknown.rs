@@ -3,7 +3,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use directory::GroupVersion;
+use directory::{ClockSteps, GroupVersion};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
@@ -169,9 +169,7 @@ impl State {
 
     /// From the last report that each unsafe recovery kept, or from the log's first entry if that is later.
     fn positions_before_recoveries(&self) -> impl Iterator<Item = Range<GroupTime>> {
-        let before_the_log =
-            (self.calendar.blackouts().first()).filter(|it| it.start == GroupTime(0));
-        let began = before_the_log.map_or(GroupTime(0), |it| it.end);
+        let began = self.began();
         (self.manifest.cuts.iter())
             .filter(|it| it.recovery > 0)
             .map(move |it| it.end.max(began)..it.at)
@@ -193,6 +191,32 @@ impl State {
     /// For a site that a restore has lost, and that has been added again: all the time before its new log began.
     pub fn span_before_the_log(&self) -> Option<Unknown> {
         Some(self.span_of_dates(self.calendar.blackouts().first()?.clone()))
+    }
+
+    /// Those that entries from `since` until `now` may have had, by steps of the clocks that this log has not seen.
+    pub fn unseen_dates(
+        &self,
+        steps: &ClockSteps,
+        since: GroupTime,
+        now: GroupTime,
+    ) -> Vec<Range<WallTime>> {
+        steps.other_dates_of(since..now, self.calendar.dates_of(since..now))
+    }
+
+    pub(super) fn lose_dates(&mut self, overrun: Range<WallTime>) {
+        let positions = self.time..self.time;
+        self.unknown.push(Unknown { positions, overrun });
+    }
+
+    /// No report that the log has lost is from before this.
+    pub fn whole_until(&self) -> GroupTime {
+        self.reports_end().max(self.began())
+    }
+
+    fn began(&self) -> GroupTime {
+        let before_the_log =
+            (self.calendar.blackouts().first()).filter(|it| it.start == GroupTime(0));
+        before_the_log.map_or(GroupTime(0), |it| it.end)
     }
 
     pub(super) fn span_of_dates(&self, Range { start, end }: Range<GroupTime>) -> Unknown {

@@ -75,6 +75,23 @@ pub(super) fn run(
     let mut draft = old.draft(&old_group(&record), plan, args.stolen)?;
     args.settle(&draft.foreign)?;
     take_settings(&mut draft.founding, &record, &stores);
+    for (region, url) in record.archive.iter().flat_map(Archive::stores) {
+        if let Some(new) = stores.get(&region).filter(|it| it.url != *url)
+            && from.iter().any(|it| it.url == *url)
+        {
+            eprintln!(
+                "note: the new group's store will be {}, and not {url}; of stores with equal backups, give the one to use last",
+                new.url
+            );
+            if !args.rehearse {
+                draft
+                    .founding
+                    .leftover_record
+                    .left_stores
+                    .insert(url.clone());
+            }
+        }
+    }
     let added = old.added_roots()?;
     let mut revoked =
         super::revoked::sessions(args, old_dir, &survey, &added, &mut draft.founding)?;
@@ -150,6 +167,7 @@ pub(super) fn run(
     }
     for source in stores.values() {
         source.store.mark(new_id)?;
+        storage::restore::delete_unused(&source.store, new_id, &salvage)?;
     }
     for_each(
         salvage.iter().map(|(id, it)| (*id, it)).collect(),

@@ -362,12 +362,13 @@ fn stores_by_region<'a>(
     sources: &'a [Source],
     record: &GroupRecord,
 ) -> anyhow::Result<BTreeMap<Region, &'a Source>> {
-    // Of two that a region moved between, the later has a copy of every object.
+    // Of two that a region moved between, the later has a copy of every object. Otherwise one is a copy of the other.
     let mut by_epoch = Vec::from_iter(found.values());
     by_epoch.sort_by_key(|(it, _)| {
         (
             it.group.signed.history_rank(),
             it.group.archive.as_ref().map(|it| it.epoch),
+            it.rank.time,
         )
     });
     let mut stores = BTreeMap::new();
