@@ -1,6 +1,6 @@
 """Three disks are copied, one server at a time, and the shard compacts its flushes after the first. A restore from the
 three must have every report, though pieces of the small segments cannot be decoded with those of the large one.
-The first copy has a part, or with `parity` it has the only parity.
+The first copy has a part, or with `parity` it has the only parity. With `two-parities` there is parity on either side, which nothing can decode.
 
 Control: the compaction comes before the first copy."""
 
@@ -39,6 +39,8 @@ def compact():
 
 CONTROL and compact()
 servers = [with_parity[0], first, second] if "parity" in sys.argv else [first, second, with_parity[0]]
+if "two-parities" in sys.argv:
+    servers = [with_parity[0], first, with_parity[1]]
 copies = [copy(servers[0])]
 CONTROL or compact()
 copies += map(copy, servers[1:])
