@@ -206,3 +206,7 @@ pub(super) fn local_segments(state: &State) -> Vec<(Segment, Range<GroupTime>)> 
     };
     local.map(with_positions).collect()
 }
+
+pub(super) fn after(time: GroupTime) -> GroupTime {
+    GroupTime(time.0 + 1)
+}

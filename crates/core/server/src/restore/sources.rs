@@ -13,7 +13,7 @@ use wire::ShardId;
 use super::{
     Tail,
     refill::{Holding, Place, Refill},
-    replay::{Drafted, Replayed},
+    replay::{Drafted, Replayed, after},
 };
 use crate::{
     Backup, GroupRecord, Rank,
@@ -246,10 +246,6 @@ fn stretch(state: &State, group: &GroupRecord) -> Stretch {
         group.signed.history_rank(),
         state.ledger.unsafe_recoveries(),
     )
-}
-
-pub(super) fn after(time: GroupTime) -> GroupTime {
-    GroupTime(time.0 + 1)
 }
 
 /// The one that Raft would elect. But snapshots that serve nobody still hold elections, so a log that is only the start

@@ -14,8 +14,7 @@ use wire::ShardId;
 
 use super::{
     refill::{Holding, Place},
-    replay::{Drafted, Replayed},
-    sources::after,
+    replay::{Drafted, Replayed, after},
 };
 use crate::{
     Backup, Checkpoint, GroupRecord, decompress, has_reports,

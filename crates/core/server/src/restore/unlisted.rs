@@ -12,7 +12,7 @@ use directory::{Object, SegmentId};
 use keys::GroupTime;
 use wire::SessionId;
 
-use super::{Holding, Place, Refill, sources::after};
+use super::{Holding, Place, Refill, replay::after};
 use crate::{
     Backup,
     shard::state::{State, bridge::count_up_to},
