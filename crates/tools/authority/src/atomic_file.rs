@@ -98,7 +98,7 @@ fn folder_of(path: &Path) -> PathBuf {
 }
 
 /// Follows links to a file that need not exist. To rename over a link, a pipe or a device would destroy it.
-fn regular_file_at(path: &Path) -> io::Result<PathBuf> {
+pub fn regular_file_at(path: &Path) -> io::Result<PathBuf> {
     if fs::metadata(path).is_ok_and(|it| !it.is_file()) {
         return Err(io::Error::other(
             "it is not a regular file; give the name of one",

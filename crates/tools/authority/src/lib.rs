@@ -33,7 +33,7 @@ mod server_list;
 mod upgrade;
 
 pub use api::{BadName, Name};
-pub use atomic_file::AtomicFile;
+pub use atomic_file::{AtomicFile, regular_file_at};
 pub use authority::Authority;
 pub use batch::{Applicant, Batch, Enrolled};
 pub use bgp::Bgp;

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use api::Cursor;
-use authority::AtomicFile;
+use authority::{AtomicFile, regular_file_at};
 use wire::ShardId;
 
 use crate::{reach::Reach, selection::Saved};
@@ -30,7 +30,8 @@ impl CursorFile {
     /// The file need not exist.
     pub fn open(path: &Path) -> anyhow::Result<(Self, Saved)> {
         let name = path.display();
-        let lock = File::create(path.with_added_extension("lock"));
+        let lock =
+            regular_file_at(path).and_then(|it| File::create(it.with_added_extension("lock")));
         let lock = lock.with_context(|| format!("cannot create a lock beside {name}"))?;
         ensure!(
             lock.try_lock().is_ok(),
@@ -88,6 +89,16 @@ fn parse(text: &str) -> anyhow::Result<Saved> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 1291.
+    #[test]
+    fn a_file_that_is_in_use_cannot_be_opened_through_a_link() {
+        let folder = tempfile::tempdir().unwrap();
+        let [file, link] = ["file", "link"].map(|it| folder.path().join(it));
+        std::os::unix::fs::symlink("file", &link).unwrap();
+        let _first = CursorFile::open(&file).unwrap();
+        assert!(CursorFile::open(&link).is_err());
+    }
 
     #[test]
     fn joined_files_have_every_cursor_and_only_the_roots_that_all_knew_however_they_were_saved() {

@@ -43,6 +43,13 @@ impl Reach {
         Some(sessions.map(Self))
     }
 
+    /// `None` if it has no vehicle there.
+    pub fn under(&self, prefixes: &BTreeSet<Prefix>) -> Option<Self> {
+        let mut sessions = self.0.clone();
+        sessions.retain(|it| prefixes.contains(&it.prefix()));
+        (!sessions.is_empty()).then_some(Self(sessions))
+    }
+
     /// Whether `scope` reaches a vehicle whose reports the cursors have passed over.
     pub fn is_widened_by(&self, scope: &Scope) -> bool {
         let prefixes = BTreeSet::from_iter(self.0.iter().map(|it| it.prefix()));

@@ -67,13 +67,20 @@ impl Saved {
         starts: &Starts,
         skip_earlier: bool,
     ) -> anyhow::Result<()> {
+        let read = BTreeSet::from_iter(starts.cursors.iter().map(|it| it.shard.prefix()));
+        let saved = BTreeSet::from_iter(self.cursors.keys().map(|it| it.prefix()));
+        let under =
+            |prefixes| Vec::from_iter(self.reaches.iter().filter_map(|it| it.under(prefixes)));
         ensure!(
-            skip_earlier || !self.reaches.iter().any(|it| it.is_widened_by(scope)),
+            skip_earlier || !under(&read).iter().any(|it| it.is_widened_by(scope)),
             "these credentials reach more vehicles than before, and the cursors have passed over their earlier reports. \
              Run once with --skip-earlier, and then fetch those with `wrenfield query`. Or begin again with new cursors"
         );
-        let prefixes = starts.cursors.iter().map(|it| it.shard.prefix());
-        self.reaches = Vec::from_iter(Reach::of(scope, prefixes, &self.reaches));
+        // Cursors that this run leaves alone keep their meaning.
+        let unread = &saved - &read;
+        let mut reaches = under(&unread);
+        reaches.extend(Reach::of(scope, read.iter().copied(), &self.reaches));
+        self.reaches = reaches;
         Ok(())
     }
 }
@@ -246,4 +253,34 @@ pub enum Until {
 pub fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
     server.begin_feed()?;
     Ok(server.directory()?.layout)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1290.
+    #[test]
+    fn a_run_with_fewer_shards_remembers_what_the_other_cursors_have_passed() {
+        use wire::{Prefix, SessionId};
+        let mut saved = Saved::default();
+        let mut run = |shards: &[u64], last_van| {
+            let vans = [(0, 1), (1, 1), (1, last_van)].map(|it| SessionId::new(Prefix(it.0), it.1));
+            let scope = api::Scope::new(Default::default(), Some(vans.into()));
+            let cursors = Vec::from_iter(
+                shards
+                    .iter()
+                    .map(|it| Cursor::new(ShardId(*it), GroupTime(1))),
+            );
+            saved
+                .cursors
+                .extend(cursors.iter().map(|it| (it.shard, *it)));
+            let roots = BTreeSet::new();
+            saved
+                .take_scope(&scope, &Starts { cursors, roots }, false)
+                .is_ok()
+        };
+        assert!(run(&[0, 1], 1) && run(&[0], 1));
+        assert!(!run(&[0, 1], 2));
+    }
 }

@@ -43,7 +43,7 @@ pub(super) fn scan(file: &File, path: &Path, mut take: impl FnMut(Line<'_>)) -> 
             match text.and_then(parse) {
                 Some(entry) => take(entry),
                 None if text.is_some_and(|it| cells(it).all(str::is_empty)) => {}
-                None if line[0] == UNCOMMITTED || lacks_line_end => {
+                None if (line[0] == UNCOMMITTED || lacks_line_end) && !is_utf16(line) => {
                     note_unfinished(path, number);
                     return Ok(end);
                 }
@@ -62,6 +62,17 @@ pub(super) fn scan(file: &File, path: &Path, mut take: impl FnMut(Line<'_>)) -> 
         bytes.clear();
     }
     Ok(end)
+}
+
+/// Its first byte may be [`UNCOMMITTED`], and it may seem to have no line end.
+fn is_utf16(line: &[u8]) -> bool {
+    matches!(
+        line,
+        [0, 1..=255, 0, 1..=255, ..]
+            | [1..=255, 0, 1..=255, 0, ..]
+            | [0xfe, 0xff, ..]
+            | [0xff, 0xfe, ..]
+    )
 }
 
 fn cells(line: &str) -> impl Iterator<Item = &str> {
@@ -95,4 +106,25 @@ fn note_unfinished(path: &Path, number: u64) {
         );
         writeln!(io::stderr(), "{note}").ok();
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1292.
+    #[test]
+    fn utf16_is_refused_and_not_taken_for_an_unfinished_enrolment() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["van,0\n", "van,0", "\u{feff}van,0"] {
+            for order in [u16::to_be_bytes, u16::to_le_bytes] {
+                std::fs::write(&file, Vec::from_iter(text.encode_utf16().flat_map(order))).unwrap();
+                let outcome = scan(&file.reopen().unwrap(), file.path(), |_| {});
+                assert!(
+                    outcome.is_err_and(|it| it.to_string().contains("UTF-8")),
+                    "{text:?}"
+                );
+            }
+        }
+    }
 }
