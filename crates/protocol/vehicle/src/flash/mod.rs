@@ -18,6 +18,7 @@
 
 mod checkpoint;
 pub(crate) mod checksum;
+pub(crate) mod reading;
 mod record;
 mod scan;
 
@@ -31,9 +32,6 @@ use scan::Scan;
 use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
 use crate::{Outbox, PushError};
-
-/// Enough for one spell of misreads: a sound scan, three that it spoils each in its own way, and two that agree.
-const MAX_SCANS: usize = 6;
 
 /// A range of flash that the outbox has to itself, addressed from 0.
 pub trait Flash {
@@ -70,6 +68,17 @@ pub struct Geometry {
     pub sectors: u32,
     /// The least that can be written: a power of two, up to 32.
     pub write_bytes: u32,
+}
+
+impl Geometry {
+    /// `None` if a size breaks its limit.
+    pub(crate) fn usable_bytes(self) -> Option<u32> {
+        let is_usable = self.sector_bytes.is_power_of_two()
+            && self.sector_bytes >= 2048
+            && self.write_bytes.is_power_of_two()
+            && self.write_bytes <= record::MAX_WRITE_BYTES;
+        (self.sectors.checked_mul(self.sector_bytes)).filter(|_| is_usable)
+    }
 }
 
 /// Why a [`FlashOutbox`] could not be opened or written.
@@ -128,26 +137,10 @@ pub struct FlashOutbox<F> {
 impl<F: Flash> FlashOutbox<F> {
     /// Writes nothing. Flash that is blank, or holds junk, is an empty outbox.
     pub fn open(flash: F, owner: &VehicleCertificate) -> Result<Self, FlashError> {
-        let Geometry {
-            sector_bytes,
-            sectors,
-            write_bytes,
-        } = flash.geometry();
-        let is_usable = sector_bytes.is_power_of_two()
-            && sector_bytes >= 2048
-            && write_bytes.is_power_of_two()
-            && write_bytes <= record::MAX_WRITE_BYTES
-            && sectors >= 4
-            && sectors.checked_mul(sector_bytes).is_some();
-        if !is_usable {
+        if flash.geometry().usable_bytes().is_none() || flash.geometry().sectors < 4 {
             return Err(FlashError::Geometry);
         }
         let records = Records::new(flash);
-        let mut last = None;
-        let agreed = (0..MAX_SCANS).find_map(|_| {
-            let scan = Scan::of(&records, owner);
-            last.replace(scan).filter(|last| *last == scan)
-        });
         let Scan {
             checkpoints,
             state,
@@ -155,7 +148,7 @@ impl<F: Flash> FlashOutbox<F> {
             head,
             is_head_erased,
             front_hint,
-        } = agreed.ok_or(FlashError::Unsteady)??;
+        } = reading::agreed(|| Scan::of(&records, owner))??;
         let cursor = Cell::new((state.front, front_hint));
         Ok(Self {
             records,

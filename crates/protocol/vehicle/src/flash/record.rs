@@ -10,7 +10,10 @@ use core::{cell::Cell, iter};
 
 use wire::MAX_REPORT_BYTES;
 
-use super::{Flash, Geometry, checksum};
+use super::{
+    Flash, Geometry, checksum,
+    reading::{self, READS},
+};
 
 const HEADER_CHECKSUM_BYTES: usize = 4;
 const HEADER_BYTES: usize = 8 + HEADER_CHECKSUM_BYTES;
@@ -18,8 +21,6 @@ const CHECKSUM_BYTES: usize = 8;
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + CHECKSUM_BYTES;
 pub const MAX_WRITE_BYTES: u32 = 32;
 const ERASED: u8 = 0xff;
-/// Nothing is taken for damaged until it has been read this many times.
-const READS: usize = 3;
 /// How much is read at a time where there is no record to go by.
 const PIECE_BYTES: usize = 128;
 
@@ -352,14 +353,9 @@ impl<F: Flash> Records<F> {
         salt: u64,
         bytes: &mut [u8],
     ) -> Option<()> {
-        (0..READS).find_map(|_| {
-            self.flash.read(address, bytes);
-            if !checksum::holds::<N>(salt, bytes) {
-                checksum::correct::<N>(salt, bytes).then_some(())?;
-                self.corrected_reads.update(|count| count.saturating_add(1));
-            }
-            Some(())
-        })
+        let was_corrected = reading::checked::<N>(salt, bytes, |it| self.flash.read(address, it))?;
+        (self.corrected_reads).update(|count| count.saturating_add(was_corrected.into()));
+        Some(())
     }
 
     fn address(&self, place: Place) -> u32 {

@@ -345,6 +345,11 @@ impl<S: InboxStore> Inbox<S> {
         };
         self.waiting = Waiting::default();
         match handled {
+            None if self.record.serial() == 0 => {
+                return self
+                    .enter(Stage::Open)
+                    .inspect_err(|_| self.load_again(vehicle.session()));
+            }
             None => return self.enter(Stage::Open),
             // The group has lost the result.
             Some(Handled::Done) => self.record.set_stage(Stage::Done),
@@ -352,6 +357,14 @@ impl<S: InboxStore> Inbox<S> {
         }
         self.begin_anew();
         Ok(())
+    }
+
+    /// A store that seemed empty may have refused its first record because it has woken, and has an earlier one.
+    fn load_again(&mut self, session: SessionId) {
+        if self.store.load(&mut self.record).is_err() {
+            self.record.0.fill(0);
+        }
+        self.record.give_to(session);
     }
 
     /// If the store fails, it stays in the stage that it was.

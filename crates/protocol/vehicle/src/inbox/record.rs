@@ -9,7 +9,7 @@ use wire::{
     Command, CommandId, Envelope, Handled, MAX_ENVELOPE_BYTES, MAX_RESULT_BYTES, SessionId,
 };
 
-use crate::flash::checksum;
+use crate::flash::{checksum, reading};
 
 /// Twice what a mailbox holds.
 const REMEMBERED: usize = 32;
@@ -53,6 +53,11 @@ impl InboxRecord {
     /// Whether it is one that an inbox has saved, undamaged.
     pub fn is_sound(&self) -> bool {
         checksum::holds::<8>(FORMAT, &self.0)
+    }
+
+    /// Has `read` fill it from flash, and says whether that gave a record.
+    pub(super) fn fill_with(&mut self, read: impl Fn(&mut [u8])) -> bool {
+        reading::checked::<8>(FORMAT, &mut self.0, read).is_some()
     }
 
     /// It rises with each save.

@@ -1,7 +1,7 @@
 //! Where an inbox keeps its record: in raw flash, or in a file.
 
-use super::InboxRecord;
-use crate::{Flash, FlashError, Geometry};
+use super::{InboxRecord, record::Stage};
+use crate::{Flash, FlashError, flash::reading};
 
 /// Keeps one [`InboxRecord`].
 pub trait InboxStore {
@@ -15,15 +15,14 @@ pub trait InboxStore {
     fn save(&mut self, record: &InboxRecord) -> Result<(), Self::Error>;
 }
 
-/// A misread costs nothing unless it lasts for this many.
-const READS: usize = 3;
 /// It divides every sector.
 const CHUNK_BYTES: usize = 256;
 
 /// An [`InboxStore`] on a range of raw [`Flash`] of its own, with room for at least two records: 8 KiB, and two sectors.
 ///
-/// Each save erases the next slot in a ring, and a command takes three saves. So two slots of 100,000 cycles last for
-/// 66,000 commands, and more slots for longer.
+/// Each save erases the next slot in a ring, and a command takes four. So two slots of 100,000 cycles last for 50,000
+/// commands, and more slots for longer. One wrong bit in a slot is corrected, and the loss of a whole slot repeats no
+/// command that is finished.
 pub struct FlashStore<F> {
     flash: F,
     slot_bytes: u32,
@@ -35,17 +34,11 @@ pub struct FlashStore<F> {
 impl<F: Flash> FlashStore<F> {
     /// Fails with [`FlashError::Geometry`] if the range is too small.
     pub fn new(flash: F) -> Result<Self, FlashError> {
-        let Geometry {
-            sector_bytes,
-            sectors,
-            write_bytes,
-        } = flash.geometry();
-        let is_usable = sector_bytes.is_power_of_two()
-            && sector_bytes >= 2048
-            && write_bytes.is_power_of_two()
-            && write_bytes <= 32;
-        let bytes = sectors.checked_mul(sector_bytes).filter(|_| is_usable);
-        let bytes = bytes.ok_or(FlashError::Geometry)?;
+        let bytes = flash
+            .geometry()
+            .usable_bytes()
+            .ok_or(FlashError::Geometry)?;
+        let sector_bytes = flash.geometry().sector_bytes;
         let slot_bytes = (InboxRecord::BYTES as u32).next_multiple_of(sector_bytes);
         match bytes / slot_bytes {
             ..2 => Err(FlashError::Geometry),
@@ -65,18 +58,60 @@ impl<F: Flash> FlashStore<F> {
 
     /// Says whether the slot has a record, which is then in `record`.
     fn read(&self, slot: u32, record: &mut InboxRecord) -> bool {
-        (0..READS).any(|_| {
-            for (address, chunk) in self.addresses(slot).zip(record.0.chunks_mut(CHUNK_BYTES)) {
+        record.fill_with(|bytes| {
+            for (address, chunk) in self.addresses(slot).zip(bytes.chunks_mut(CHUNK_BYTES)) {
                 self.flash.read(address, chunk);
             }
-            record.is_sound()
         })
     }
 
-    fn write(&mut self, slot: u32, record: &InboxRecord) -> bool {
+    /// The serial and the slot of the last record.
+    fn latest(&self, scratch: &mut InboxRecord) -> Result<Option<(u64, u32)>, FlashError> {
+        reading::agreed(|| {
+            let serial_in = |slot| self.read(slot, scratch).then(|| (scratch.serial(), slot));
+            (0..self.slots).filter_map(serial_in).max()
+        })
+    }
+
+    /// Flash that seemed blank may only have been slow to wake. So it looks twice, with a write between that reads back,
+    /// and no one spell of misreads can spoil both looks.
+    #[inline(never)] // Its buffer must not be on the stack of a caller that checks a signature.
+    fn save_the_first(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
+        let (scratch, mut has_answered) = (&mut InboxRecord([0; _]), false);
+        for slot in 0..self.slots {
+            // A chip that does not answer may still erase, so no two slots in a row are put at risk.
+            if !has_answered && (slot % 2 == 1 || slot + 1 == self.slots) {
+                continue;
+            } else if self.latest(scratch)?.is_some() {
+                return Err(FlashError::Unsteady);
+            } else if self.write(slot, record) {
+                let is_alone = self.latest(scratch)? == Some((record.serial(), slot));
+                self.current = is_alone.then_some(slot);
+                return self.current.map(drop).ok_or(FlashError::Unsteady);
+            }
+            self.read(slot, scratch);
+            has_answered |= scratch.0.iter().any(|it| !matches!(it, 0 | 0xff));
+            // Or a record with one stuck bit would be taken for an earlier one.
+            self.erase(slot);
+        }
+        Err(FlashError::NotWritten)
+    }
+
+    fn save_in_the_next(&mut self, record: &InboxRecord, current: u32) -> Result<u32, FlashError> {
+        let slots = self.slots;
+        let mut others = (1..slots).map(|ahead| (current + ahead) % slots);
+        let written = others.find(|slot| self.write(*slot, record));
+        Ok(*self.current.insert(written.ok_or(FlashError::NotWritten)?))
+    }
+
+    fn erase(&mut self, slot: u32) {
         let (start, sector_bytes) = (slot * self.slot_bytes, self.flash.geometry().sector_bytes);
         let sectors = (start..start + self.slot_bytes).step_by(sector_bytes as usize);
         sectors.for_each(|it| self.flash.erase(it));
+    }
+
+    fn write(&mut self, slot: u32, record: &InboxRecord) -> bool {
+        self.erase(slot);
         let mut chunks = self.addresses(slot).zip(record.0.chunks(CHUNK_BYTES));
         let is_kept = chunks.all(|(address, chunk)| {
             self.flash.write(address, chunk);
@@ -97,22 +132,24 @@ impl<F: Flash> InboxStore for FlashStore<F> {
     type Error = FlashError;
 
     fn load(&mut self, record: &mut InboxRecord) -> Result<(), FlashError> {
-        let serial_in = |slot| self.read(slot, record).then(|| (record.serial(), slot));
-        self.current = (0..self.slots).filter_map(serial_in).max().map(|it| it.1);
-        match self.current {
-            Some(slot) if !self.read(slot, record) => return Err(FlashError::Unsteady),
-            Some(_) => {}
+        self.current = None;
+        match self.latest(record)? {
+            Some((_, slot)) if !self.read(slot, record) => return Err(FlashError::Unsteady),
+            Some((_, slot)) => self.current = Some(slot),
             None => record.0.fill(0),
         }
         Ok(())
     }
 
     fn save(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
-        let (slots, current) = (self.slots, self.current);
-        let ring = (1..=slots).map(|ahead| (current.unwrap_or(slots - 1) + ahead) % slots);
-        let mut others = ring.filter(|it| Some(*it) != current);
-        let written = others.find(|slot| self.write(*slot, record));
-        self.current = Some(written.ok_or(FlashError::NotWritten)?);
+        let Some(current) = self.current else {
+            return self.save_the_first(record);
+        };
+        let slot = self.save_in_the_next(record, current)?;
+        // The record before would hand the command over again. One copy is enough to succeed.
+        if record.stage() == Stage::Done {
+            let _ = self.save_in_the_next(record, slot);
+        }
         Ok(())
     }
 }

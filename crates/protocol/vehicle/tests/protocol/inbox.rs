@@ -8,7 +8,7 @@ use wire::{Command, CommandId, Envelope, Handled, MAX_DATAGRAM_BYTES, RootKey, S
 use wrenfield_vehicle::{FlashStore, Inbox, InboxRecord, MemoryOutbox, Vehicle};
 
 use crate::{
-    chip::{Chip, Shared},
+    chip::{Chip, Misread, Shared},
     group::Group,
     world::{HOUR, ms, secs},
 };
@@ -197,6 +197,68 @@ fn a_power_cut_in_any_save_neither_loses_a_command_nor_repeats_a_finished_one() 
         assert_eq!(bench.offer(&old), Some(Handled::Repeat));
     }
     assert_eq!(outcomes.len(), 3);
+}
+
+/// It has finished the command in the envelope, on flash of so many sectors, and has perhaps sent the result.
+fn after_a_command(sectors: u32, has_told: bool) -> (Bench, Vec<u8>) {
+    let mut bench = Bench::new(7);
+    bench.chip = Chip::new(sectors, 8).powered();
+    bench.reboot();
+    let envelope = bench.sign(command(1, 1, b"unlock"));
+    bench.offer(&envelope);
+    match has_told {
+        true => bench.finish(),
+        false => bench.inbox.finish(b"done").unwrap(),
+    }
+    (bench, envelope)
+}
+
+/// Bug 904.
+#[test]
+fn no_wrong_bit_or_ruined_sector_has_a_finished_command_handed_over_again() {
+    for (sectors, has_told) in [(4, false), (4, true), (6, false), (6, true)] {
+        let (mut bench, envelope) = after_a_command(sectors, has_told);
+        let sound = bench.chip.copy();
+        for at in (0..sound.bytes.len()).step_by(61) {
+            let (mut flipped, mut ruined) = (sound.clone(), sound.clone());
+            // The same bit of every slot.
+            (flipped.bytes.iter_mut().skip(at % 4096).step_by(4096))
+                .for_each(|it| *it ^= 1 << (at % 8));
+            ruined.bytes[at / 2048 * 2048..][..2048].fill(at as u8);
+            for chip in [flipped, ruined] {
+                bench.chip = chip.powered();
+                bench.reboot();
+                assert_eq!(bench.offer(&envelope), Some(Handled::Done), "at {at}");
+            }
+        }
+    }
+}
+
+/// Bug 904.
+#[test]
+fn no_spell_of_reading_as_erased_has_a_finished_command_handed_over_again() {
+    for (sectors, has_told) in [(4, false), (4, true), (6, false), (6, true)] {
+        let (mut bench, envelope) = after_a_command(sectors, has_told);
+        let sound = bench.chip.copy();
+        let firsts = (0..100).step_by(5);
+        for (first, length) in
+            firsts.flat_map(|first| (1..500).step_by(7).map(move |it| (first, it)))
+        {
+            bench.chip = sound.powered();
+            bench.chip.0.borrow_mut().misread = Some(Misread::Spell(first..first + length, 0xff));
+            let open = |_| {
+                Inbox::open(
+                    FlashStore::new(bench.chip.clone()).unwrap(),
+                    bench.vehicle.session(),
+                )
+                .ok()
+            };
+            bench.inbox = (0..3).find_map(open).unwrap();
+
+            let receipt = (0..30).find_map(|_| bench.offer(&envelope));
+            assert_eq!(receipt, Some(Handled::Done), "{length} reads from {first}");
+        }
+    }
 }
 
 #[test]
