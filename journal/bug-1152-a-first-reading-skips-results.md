@@ -1,11 +1,15 @@
 # Bug 1152: a first reading of the feed of commands skips results
 
-Status: open. Found by a tester of the fixes to mailboxes and limited readers.
+Status: fixed. Found by a tester of the fixes to mailboxes and limited readers.
 
-**How it shows.** `command feed` is not told of results that are forgotten during its first reading.
+**How it showed.** `command feed` is not told of results that are forgotten during its first reading.
 
 **Cause.** A new reader is behind the mark of bug 908 from the start, so it ignores the flag.
 
-**Not yet tried.** Give the mark's number, so that a reader can see it rise.
+**Fix.** A page gives the mark, as `last_missed`. A new reader notes every shard's before it delivers anything, and fails if one rises while it is still behind it. The file of cursors has that number until the reader has passed it, so a first reading that is cut short no longer raises a false alarm. A reader thus begins just after the last result that was forgotten before it started, and whatever it gets from before that is extra.
 
-**Test.** `mailboxes/marks_that_say_too_little.py reader`, which is expected to fail.
+A count of forgotten results was rejected, since it also rises for those that the reader has had.
+
+**Cost.** A new reader fetches one more page from each shard.
+
+**Test.** `mailboxes/marks_that_say_too_little.py reader`.

@@ -1,11 +1,11 @@
 # Bug 1154: one sender's cancel bars another's command
 
-Status: open. Found by a tester of the fixes to mailboxes and limited readers.
+Status: fixed. Found by a tester of the fixes to mailboxes and limited readers.
 
-**How it shows.** A sender that cancels another's command by its id is refused, but that id is barred in the mailboxes which it has yet to reach.
+**How it showed.** A sender that cancels another's command by its id is refused, but that id is barred in the mailboxes which it has yet to reach.
 
-**Cause.** The mark of bug 902 names no sender. We kept that fix, since this refusal is by name and a new key gets past it.
+**Cause.** The mark of bug 902 names no sender.
 
-**Not yet tried.** Keep the sender with the id.
+**Fix.** The bar has four bytes of a hash of the sender's name, and binds only that sender. An admin's binds all. Each sender's bars are counted apart (bug 1260).
 
-**Test.** `mailboxes/marks_that_say_too_little.py sender`, which is expected to fail.
+**Tests.** `commands::a_senders_cancels_bind_its_own_sends_and_no_others_however_many_they_are` in the simulation, and `mailboxes/marks_that_say_too_little.py sender`.

@@ -6,6 +6,12 @@ Status: fixed. Found by a tester of commands to vehicles.
 
 **Cause.** The letter was forgotten like any other that had ended.
 
-**Fix.** Letters that were never offered no longer push it out. Nor does age, until the vehicle speaks of a later command or is revoked; that half has no test. In a half-full shard, one that the vehicle never said it had stored still goes after an hour, or `cancel --force` could free no room.
+**Fix.** Letters that were never offered no longer push it out. Nor does age, until the vehicle speaks of a later command or is revoked.
 
-**Test.** `commands::replaced_settings_do_not_cost_a_late_result` in the simulation.
+At first, a half-full shard still forgot an `abandoned` letter after an hour, or `cancel --force` could have freed no room. Now such a letter stays, but keeps no room for its result. Late results may take the mailboxes to 42 MiB. Beyond that the receipt gets no reply, so the vehicle keeps it and asks again. That limit has no test.
+
+A vehicle that hears nothing can be offered any number of commands, so only the last 32 that it never said it had stored are kept. One that has a command fetches no other, so it takes replayed fetches or several restores to push that one out. If its result then comes while its id is kept, the feed says that it has missed one.
+
+**Cost.** An abandoned letter of a vehicle that never returns stays until that vehicle is revoked.
+
+**Tests.** `commands::replaced_settings_do_not_cost_a_late_result` and `a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandoned` in the simulation.

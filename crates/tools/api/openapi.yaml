@@ -1067,7 +1067,8 @@ components:
       type: object
       required: [commands, refused]
       properties:
-        results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. Ignore it until you have caught up once. It is left out if false." }
+        results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. It is left out if false." }
+        last_missed: { type: string, description: "With `results_missed`, the place of the latest such result. A new reader has missed nothing while this stays as its first page gave it." }
         commands:
           type: array
           items:

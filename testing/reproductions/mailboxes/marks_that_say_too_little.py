@@ -1,6 +1,7 @@
 """The argument chooses the case.
 
 cancel   A van does a rollout's command, and 40 more. A cancel of the rollout must then fail.
+expired  A half-sent rollout expires. A mailbox that lacks it may have forgotten it, so its cancel must fail.
 reader   A van does 40 commands while a new reader of the feed is stuck on its first batch. It must get them, or fail.
 sender   One sender is refused the cancel of another's half-sent rollout, which must go on."""
 
@@ -37,6 +38,13 @@ if sys.argv[1] == "cancel":
     do_forty()
     cancel = group.run("command", "cancel", "--vehicles", fleet, "--key", "order-17")
     verdict(cancel.returncode == 0, f"the cancel exited {cancel.returncode}")
+elif sys.argv[1] == "expired":
+    wait_for(
+        "a send", lambda: group.run("command", "send", "parked", *order, "--expires", "5s").returncode == 0
+    )
+    wait_for("its expiry", lambda: "expired" in group.must("command", "status", "parked"))
+    cancel = group.run("command", "cancel", "--vehicles", fleet, "--key", "order-17")
+    verdict("may have forgotten" not in cancel.stderr, f"the cancel exited {cancel.returncode}")
 elif sys.argv[1] == "reader":
     feed = (
         "command",

@@ -136,15 +136,25 @@ impl World {
         payload: &[u8],
         life: Duration,
     ) -> Sending {
-        let sessions = Vec::from_iter(vehicles.into_iter().map(|it| self.session_of(it)));
-        let (now, post) = (self.now(), self.post());
+        let (id, date) = (CommandId(self.post().rng.random()), FOUNDED + self.now());
         let command = Command {
-            id: CommandId(post.rng.random()),
-            issued_ms: (FOUNDED + now).as_millis() as u64,
-            expires_ms: (FOUNDED + now + life).as_millis() as u64,
+            id,
+            issued_ms: date.as_millis() as u64,
+            expires_ms: (date + life).as_millis() as u64,
             setting,
             payload,
         };
+        self.sign_as_given(command, vehicles)
+    }
+
+    /// Likewise for any command, which may have been signed before.
+    pub fn sign_as_given(
+        &mut self,
+        command: Command<'_>,
+        vehicles: impl IntoIterator<Item = usize>,
+    ) -> Sending {
+        let sessions = Vec::from_iter(vehicles.into_iter().map(|it| self.session_of(it)));
+        let (now, post) = (self.now(), self.post());
         let sender = Sender {
             name: SENDER.into(),
             serial: 0,
@@ -155,7 +165,7 @@ impl World {
             let signature = post.key.sign_command(&command.digest(), session);
             sending.vehicles.push((session, signature));
             let letter = Letter {
-                payload: payload.into(),
+                payload: command.payload.into(),
                 first_sent: now,
                 accepted: None,
                 ended: None,
@@ -164,7 +174,7 @@ impl World {
                 held_at: None,
                 is_finished: false,
             };
-            post.letters.insert((session, command.id), letter);
+            post.letters.entry((session, command.id)).or_insert(letter);
         }
         sending
     }
@@ -202,6 +212,12 @@ impl World {
         let session = self.session_of(vehicle);
         let handed = self.post().handed.get(&session);
         handed.cloned().unwrap_or_default()
+    }
+
+    /// As a new tracker would, it forgets all that it has done.
+    pub fn wipe_inbox(&mut self, vehicle: usize) {
+        self.fleet[vehicle].inbox = None;
+        self.give_inboxes();
     }
 
     /// As a parked vehicle does.

@@ -294,6 +294,120 @@ fn a_cancel_binds_a_send_that_is_still_on_its_way() {
     assert_eq!(world.commands_handed_to(0), []);
 }
 
+fn cancel_as(world: &mut World, sender: &str, id: CommandId) -> Option<Refused> {
+    let request = mail::Request::Act {
+        action: Action::Cancel,
+        id: Some(id),
+        vehicles: vec![world.session_of(0)],
+        only_from: Some(sender.into()),
+    };
+    world.call_mailboxes(request).outcomes[0].refused
+}
+
+/// Bugs 1154 and 1260.
+#[test]
+fn a_senders_cancels_bind_its_own_sends_and_no_others_however_many_they_are() {
+    let mut world = small(27);
+    for (sender, expected) in [("another", None), ("dispatch", Some(Refused::TooOld))] {
+        let [first, last] = [(); 2].map(|()| world.sign_command([0], "", b"unlock", HOUR));
+        let others = (0..1030_u128).map(|it| CommandId(it.to_le_bytes()));
+        for id in [first.heading.id]
+            .into_iter()
+            .chain(others)
+            .chain([last.heading.id])
+        {
+            cancel_as(&mut world, sender, id);
+        }
+
+        assert_eq!(submit(&mut world, &last), [expected]);
+        assert_eq!(submit(&mut world, &first), [expected]);
+    }
+}
+
+/// Bugs 1151 and 1260.
+#[test]
+fn no_number_of_replaced_settings_hides_that_a_command_was_done_or_cancelled() {
+    let mut world = small(28);
+    let [done, cancelled] = [(); 2].map(|()| world.sign_command([0], "", b"unlock", HOUR));
+    submit(&mut world, &done);
+    submit(&mut world, &cancelled);
+    cancel_as(&mut world, "dispatch", cancelled.heading.id);
+    finish_jobs(&mut world, 3);
+    (0..1100).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
+
+    for first in [&done, &cancelled] {
+        let again = sign_again(&mut world, first);
+        assert_eq!(submit(&mut world, &again), [Some(Refused::TooOld)]);
+    }
+    let refused = cancel_as(&mut world, "dispatch", done.heading.id);
+    assert_eq!(refused, Some(Refused::MayHaveArrived));
+}
+
+/// Bug 1261.
+#[test]
+fn a_repeat_of_a_setting_that_a_later_send_replaced_is_not_told_to_send_it_anew() {
+    let mut world = small(29);
+    let mut fast = world.sign_command([0], "interval", b"1", HOUR);
+    fast.heading.issued.0 += 60_000;
+    submit(&mut world, &fast);
+    cancel_as(&mut world, "dispatch", fast.heading.id);
+    let second = world.sign_command([0], "interval", b"2", HOUR);
+    assert_eq!(submit(&mut world, &second), [None]);
+    send(&mut world, 0, "interval", b"3");
+
+    assert_eq!(submit(&mut world, &second), [None]);
+}
+
+/// Bug 907.
+#[test]
+fn a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandoned() {
+    let mut world = World::new(30, Shape::calm(3, 2, 15_000));
+    world.take_commands();
+    world.finish_commands(false);
+    world.run_until_whole(TIMEOUT);
+    report(&mut world, [0]);
+    let id = send(&mut world, 0, "", b"read");
+    drive(&mut world, 0);
+    let Request::Register { vehicles, .. } = world.registration([0], true) else {
+        panic!()
+    };
+    let (session, public_key, _) = vehicles[0];
+    carry_out(
+        &mut world,
+        Request::ReplaceKey {
+            session,
+            public_key,
+        },
+    );
+    world.act_on(0, Action::Abandon, Some(id));
+    assert_eq!(states(&mut world, 0), [State::Abandoned]);
+    let others = Vec::from_iter((1..15_000).filter(|it| world.shard_of(*it) == world.shard_of(0)));
+    for some in others.chunks(500) {
+        world.command(world.registration(some.iter().copied(), true));
+        finish_operations(&mut world);
+        for _ in 0..MAX_PENDING {
+            // None is fetched, so their signatures do not matter.
+            let mut sending = world.sign_command([0], "", b"", 24 * HOUR);
+            let signature = sending.vehicles[0].1;
+            sending.vehicles = some
+                .iter()
+                .map(|it| (world.session_of(*it), signature))
+                .collect();
+            let request = Request::Mail(mail::Request::Send(sending.into()));
+            world.answer_to(request).unwrap();
+        }
+    }
+    for id in world.servers() {
+        world.inflict(Fault::ClockLeap(id, 2 * HOUR));
+    }
+    world.run_for(20 * SECOND);
+    assert_eq!(states(&mut world, 0), [State::Abandoned]);
+
+    world.finish_commands(true);
+    drive(&mut world, 0);
+    assert_eq!(results(&mut world, 0), 1);
+}
+
 #[test]
 fn a_setting_that_is_replaced_as_it_arrives_is_refused_each_time() {
     let mut world = small(24);
@@ -337,15 +451,18 @@ fn the_feed_says_if_its_cursor_is_behind_a_forgotten_result() {
     finish_jobs(&mut world, 1);
     let read = follow(&mut world, 0, None).next[0].after;
     finish_jobs(&mut world, 2);
-    assert!(!follow(&mut world, read, None).results_missed);
+    assert_eq!(follow(&mut world, read, None).last_missed, None);
 
     finish_jobs(&mut world, 1);
     split_shard_of(&mut world, 0);
 
     let page = follow(&mut world, read, None);
-    assert!(page.results_missed);
-    assert!(!follow(&mut world, page.next[0].after, None).results_missed);
-    assert!(!follow(&mut world, read, Some("another")).results_missed);
+    assert!(page.last_missed.is_some());
+    assert_eq!(
+        follow(&mut world, page.next[0].after, None).last_missed,
+        None
+    );
+    assert_eq!(follow(&mut world, read, Some("another")).last_missed, None);
 }
 
 #[test]

@@ -30,6 +30,7 @@ mod last_batches;
 mod late_commands;
 mod lies;
 mod lost_spans;
+mod mailbox_model;
 mod maintenance;
 mod mandates;
 mod missing_disks;

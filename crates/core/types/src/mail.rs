@@ -297,9 +297,9 @@ pub struct Answer {
     pub outcomes: Vec<Outcome>,
     /// For [`Request::Follow`]: where to go on. There are two if the shard has split.
     pub next: Vec<Cursor>,
-    /// For the same: a result that came after the cursor has been forgotten.
+    /// For the same: the place of the latest result that has been forgotten, if that is after the cursor.
     #[serde(with = "directory::since_v3")]
-    pub results_missed: bool,
+    pub last_missed: Option<Cursor>,
 }
 
 /// A place among the changes to one shard's mailboxes.

@@ -151,9 +151,12 @@ pub struct Commands {
     /// Of the feed: go on from each of these, in place of the cursor that was given.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub next: Vec<CursorText>,
-    /// Of the feed: a result that came after the cursor has been forgotten. Ignore it until you have caught up once.
+    /// Of the feed: a result that came after the cursor has been forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub results_missed: bool,
+    /// With that, the place of the latest such result. A new reader has missed nothing while this stays as its first page gave it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_missed: Option<CursorText>,
 }
 
 /// One command for one vehicle.
@@ -207,7 +210,8 @@ impl From<mail::Answer> for Commands {
     fn from(answer: mail::Answer) -> Self {
         let mut all = Self {
             next: answer.next.into_iter().map(CursorText).collect(),
-            results_missed: answer.results_missed,
+            results_missed: answer.last_missed.is_some(),
+            last_missed: answer.last_missed.map(CursorText),
             ..Self::default()
         };
         for outcome in answer.outcomes {

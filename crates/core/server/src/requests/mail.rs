@@ -45,14 +45,14 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
 pub(super) struct Gathered {
     outcomes: Vec<Outcome>,
     next: Vec<Cursor>,
-    results_missed: bool,
+    last_missed: Option<Cursor>,
 }
 
 impl Gathered {
     pub fn add(&mut self, answer: Answer) {
         self.outcomes.extend(answer.outcomes);
         self.next.extend(answer.next);
-        self.results_missed |= answer.results_missed;
+        self.last_missed = self.last_missed.max(answer.last_missed);
     }
 
     /// Every call is safe to repeat, so unless all its vehicles have an answer its caller is told to try again.
@@ -65,7 +65,7 @@ impl Gathered {
         let Self {
             mut outcomes,
             next,
-            results_missed,
+            last_missed,
         } = self;
         if let Some(&log) = silent {
             return Err(Refusal::Unavailable(log));
@@ -83,7 +83,7 @@ impl Gathered {
         Ok(crate::Answer::Mail(Answer {
             outcomes,
             next,
-            results_missed,
+            last_missed,
         }))
     }
 }

@@ -13,17 +13,17 @@ use serde::{Deserialize, Serialize};
 use types::mail::{Heading, Progress, Sending, State, Status, Totals};
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
 
-use super::mail_marks::Marks;
+use super::{
+    mail_marks::{ANY_SENDER, Marks},
+    spent_ids::{Fate, MAX_SPENT_IDS, SPENT_ID_BYTES, Spent, SpentIds},
+};
 
 /// The most that each takes in a checkpoint, apart from the names, payload, signature and result that it has.
 const MAILBOX_BYTES: u64 = 32;
 const LETTER_BYTES: u64 = 36;
 const BATCH_BYTES: u64 = 100;
-const SPENT_ID_BYTES: u64 = 28;
 /// A pending letter counts for its longest result, which takes the place of its signature. So none is ever refused.
 pub const PENDING_LETTER_BYTES: u64 = LETTER_BYTES + MAX_RESULT_BYTES as u64;
-/// Enough for a setting that a parked vehicle has had changed every minute for most of a day.
-const MAX_SPENT_IDS: usize = 1024;
 /// A page of a split stops after the session that takes its mail beyond this.
 const PAGE_BYTES: u64 = 128 << 10;
 /// A change's number is its group time and then this many bits. So a child's follow its parent's, as do a restored
@@ -73,9 +73,12 @@ pub(crate) struct Mailbox {
     pub letters: Vec<Letter>,
     /// The latest dates of issue and of expiry among the letters that it has forgotten.
     pub forgotten: (WallTime, WallTime),
-    /// The ids of forgotten letters, oldest first, each until a date. A vehicle that was never given one, or has a new
-    /// tracker, could not tell that one which was signed again was a repeat.
-    pub spent: Vec<(CommandId, WallTime)>,
+    /// All that group version 2 keeps of `spent`: oldest first, each until a date.
+    spent_in_v2: Vec<(CommandId, WallTime)>,
+    /// A vehicle that was never given a letter, or has a new tracker, could not tell that one which was signed again
+    /// was a repeat.
+    #[serde(with = "since_v3")]
+    pub spent: SpentIds,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -116,10 +119,11 @@ pub(crate) enum Change {
     /// Has the mailbox refuse this id until that date, and no longer.
     Spend(
         #[serde(serialize_with = "since_v3::variant")] SessionId,
-        CommandId,
-        WallTime,
+        Spent,
     ),
     Mark(#[serde(serialize_with = "since_v3::variant")] Marks),
+    /// This vehicle has given a result for a letter that is forgotten, so the feed's readers have missed one.
+    MissResult(#[serde(serialize_with = "since_v3::variant")] SessionId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -151,6 +155,10 @@ impl Letter {
 
     pub fn changed_at(&self) -> GroupTime {
         GroupTime(self.change >> CHANGE_BITS)
+    }
+
+    pub fn accepted_at(&self) -> GroupTime {
+        GroupTime(self.batch >> CHANGE_BITS)
     }
 
     /// What `step` makes of it, if that is a change. Every step may come late or twice.
@@ -198,7 +206,7 @@ impl Letter {
 
     fn bytes(&self) -> u64 {
         match (self.progress.state, &self.progress.result) {
-            (state, _) if state.is_pending() || state == State::Abandoned => PENDING_LETTER_BYTES,
+            (state, _) if state.is_pending() => PENDING_LETTER_BYTES,
             (_, result) => LETTER_BYTES + result.as_ref().map_or(0, Bytes::len) as u64,
         }
     }
@@ -207,7 +215,12 @@ impl Letter {
 impl Mailbox {
     /// Apart from its letters.
     fn bytes(&self) -> u64 {
-        MAILBOX_BYTES + self.spent.len() as u64 * SPENT_ID_BYTES
+        MAILBOX_BYTES + self.spent_in_v2.len() as u64 * SPENT_ID_BYTES + self.spent.bytes()
+    }
+
+    pub fn has_spent(&self, heading: &Heading, date: WallTime) -> bool {
+        self.spent.refuses(heading, date)
+            || (self.spent_in_v2.iter()).any(|it| it.0 == heading.id && date < it.1)
     }
 
     fn forget(&mut self, place: usize, heading: &Heading, date: WallTime) -> Letter {
@@ -215,22 +228,19 @@ impl Mailbox {
         self.forgotten = (issued.max(heading.issued), expires.max(heading.expires));
         let letter = self.letters.remove(place);
         if letter.progress.state != State::Done {
-            self.spent.push((heading.id, heading.expires));
+            self.spent_in_v2.push((heading.id, heading.expires));
         }
-        self.trim_spent(date);
+        self.spent_in_v2.retain(|(_, until)| date < *until);
+        (self.spent_in_v2).drain(..self.spent_in_v2.len().saturating_sub(MAX_SPENT_IDS));
         letter
     }
 
-    fn spend(&mut self, id: CommandId, until: WallTime, date: WallTime) {
-        self.forgotten.1 = self.forgotten.1.max(until);
-        self.spent.retain(|it| it.0 != id);
-        self.spent.push((id, until));
-        self.trim_spent(date);
-    }
-
-    fn trim_spent(&mut self, date: WallTime) {
-        self.spent.retain(|(_, until)| date < *until);
-        (self.spent).drain(..self.spent.len().saturating_sub(MAX_SPENT_IDS));
+    fn spend(&mut self, spent: Spent, date: WallTime) {
+        self.forgotten.1 = self.forgotten.1.max(spent.until);
+        if !matches!(spent.fate, Fate::BarredBy(_)) {
+            self.spent_in_v2.retain(|it| it.0 != spent.id);
+        }
+        self.spent.add(spent, date);
     }
 }
 
@@ -337,12 +347,14 @@ impl Mailboxes {
             Change::Drop(_) => {}
             Change::Import(ref part) => self.import(part),
             Change::Clear => *self = Self::default(),
-            Change::Spend(session, id, until) => {
-                self.amend(session, |it| it.spend(id, until, date))
-            }
+            Change::Spend(session, spent) => self.amend(session, |it| it.spend(spent, date)),
             Change::Mark(ref marks) => {
                 self.marks.add(marks);
                 self.marks.make_room(date);
+            }
+            Change::MissResult(_) => {
+                let number = self.next_change();
+                self.marks.add(&Marks::of_a_result(ANY_SENDER, number));
             }
         }
     }
@@ -498,6 +510,7 @@ impl Mailboxes {
             if self.of(session).is_none() {
                 let ours = self.mailbox_mut(session);
                 (ours.forgotten, ours.spent) = (mailbox.forgotten, mailbox.spent.clone());
+                ours.spent_in_v2.clone_from(&mailbox.spent_in_v2);
                 self.totals.bytes += mailbox.bytes() - MAILBOX_BYTES;
                 for letter in &mailbox.letters {
                     if let Some(batch) = part.batches.get(&letter.batch) {

@@ -8,6 +8,8 @@ use wire::CommandId;
 
 /// Each page of a split has them all, which is about 120 kB.
 const MAX_ROLLOUTS: usize = 4096;
+/// Stands for a sender whose name is forgotten.
+pub(super) const ANY_SENDER: &str = "";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Marks {
@@ -42,7 +44,8 @@ impl Marks {
 
     /// The number of the latest change whose result has been forgotten, or 0.
     pub fn last_result(&self, only_from: Option<&str>) -> u64 {
-        let wanted = (self.results.iter()).filter(|it| only_from.is_none_or(|name| name == it.0));
+        let wanted = (self.results.iter())
+            .filter(|it| only_from.is_none_or(|name| name == it.0 || it.0 == ANY_SENDER));
         wanted.map(|it| *it.1).max().unwrap_or(0)
     }
 

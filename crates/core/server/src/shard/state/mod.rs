@@ -30,6 +30,7 @@ mod run;
 pub mod session;
 pub mod session_snapshot;
 mod snapshot_encoding;
+pub(crate) mod spent_ids;
 pub mod stage;
 mod table;
 mod terms;

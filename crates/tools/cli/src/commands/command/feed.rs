@@ -1,7 +1,7 @@
 //! `command feed`: gives out each command as it changes, and remembers how far they have been delivered.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use api::commands::{CommandStatus, Cursor};
+use api::commands::{CommandStatus, Cursor, CursorText};
 use authority::{AtomicFile, Paths};
 
 use super::tally::as_lines;
@@ -69,6 +69,12 @@ impl Feed {
         if self.follow {
             group.watch_members();
         }
+        if cursors.is_empty() {
+            cursors = first_cursors(&mut group)?;
+            if let Some(file) = self.cursors.as_ref().filter(|_| delivery.can_confirm()) {
+                save(file, &cursors)?;
+            }
+        }
         loop {
             read_to_the_end(&mut group, &mut cursors, |page, cursors, has_missed| {
                 if has_missed {
@@ -97,44 +103,67 @@ impl Feed {
     }
 }
 
-/// Shows `take` each page, with the cursors as they are after it, and whether results were forgotten since the last
-/// reading. It outlasts any outage.
+/// Each with the number of the last result that was forgotten before the reader began, until it has passed that.
+type Cursors = BTreeMap<Cursor, Option<u64>>;
+
+/// Where a new reader begins. It asks every shard before it delivers anything, since a delivery may take long.
+fn first_cursors(group: &mut Group) -> anyhow::Result<Cursors> {
+    let mut cursors = Cursors::new();
+    let mut unasked = group.insist(|server| server.command_feed(None))?.next;
+    while let Some(CursorText(cursor)) = unasked.pop() {
+        let page = group.insist(|server| server.command_feed(Some(cursor)))?;
+        match page.next.iter().any(|it| it.0.shard == cursor.shard) {
+            true => _ = cursors.insert(cursor, page.last_missed.map(|it| it.0.after)),
+            false => unasked.extend(page.next),
+        }
+    }
+    Ok(cursors)
+}
+
+/// Shows `take` each page, with the cursors as they are after it, and whether the reader has missed results. It
+/// outlasts any outage.
 pub fn read_to_the_end(
     group: &mut Group,
-    cursors: &mut BTreeSet<Cursor>,
-    mut take: impl FnMut(&[CommandStatus], &BTreeSet<Cursor>, bool) -> anyhow::Result<()>,
+    cursors: &mut Cursors,
+    mut take: impl FnMut(&[CommandStatus], &Cursors, bool) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let known = BTreeSet::from_iter(cursors.iter().map(|it| it.shard.prefix()));
+    let known = BTreeSet::from_iter(cursors.keys().map(|it| it.shard.prefix()));
     let roots = group.insist(|server| server.command_feed(None))?.next;
-    let roots = roots.into_iter().map(|it| it.0);
-    cursors.extend(roots.filter(|it| !known.contains(&it.shard.prefix())));
-    let mut unread = Vec::from_iter(cursors.iter().copied());
+    let roots = roots.into_iter().map(|it| (it.0, None));
+    cursors.extend(roots.filter(|it| !known.contains(&it.0.shard.prefix())));
+    let mut unread = Vec::from_iter(cursors.keys().copied());
     while let Some(cursor) = unread.pop() {
         let page = group.insist(|server| server.command_feed(Some(cursor)))?;
         let next = Vec::from_iter(page.next.iter().map(|it| it.0));
         if next != [cursor] {
-            cursors.remove(&cursor);
-            cursors.extend(&next);
+            let excused = cursors.remove(&cursor).flatten();
+            cursors.extend(
+                next.iter()
+                    .map(|it| (*it, excused.filter(|last| it.after < *last))),
+            );
             unread.extend(next);
-            let has_missed = page.results_missed && known.contains(&cursor.shard.prefix());
+            let has_missed = page.last_missed.map(|it| it.0.after) > excused;
             take(&page.commands, cursors, has_missed)?;
         }
-    }
-    // A new root may have had nothing to give, and the next reading must still know that it is not the first.
-    if cursors.iter().any(|it| !known.contains(&it.shard.prefix())) {
-        take(&[], cursors, false)?;
     }
     Ok(())
 }
 
-fn load(file: &Path) -> anyhow::Result<BTreeSet<Cursor>> {
+fn parse(word: &str) -> anyhow::Result<(Cursor, Option<u64>)> {
+    Ok(match word.split_once('/') {
+        Some((cursor, excused)) => (cursor.parse()?, Some(u64::from_str_radix(excused, 16)?)),
+        None => (word.parse()?, None),
+    })
+}
+
+fn load(file: &Path) -> anyhow::Result<Cursors> {
     let read = || match fs::read_to_string(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Cursors::new()),
         text => {
             let text = text?.replace('\u{feff}', "");
             anyhow::Ok(
                 text.split_whitespace()
-                    .map(str::parse)
+                    .map(parse)
                     .collect::<Result<_, _>>()?,
             )
         }
@@ -142,8 +171,11 @@ fn load(file: &Path) -> anyhow::Result<BTreeSet<Cursor>> {
     read().with_context(|| format!("cannot read {}", file.display()))
 }
 
-fn save(file: &Path, cursors: &BTreeSet<Cursor>) -> anyhow::Result<()> {
+fn save(file: &Path, cursors: &Cursors) -> anyhow::Result<()> {
     let mut draft = AtomicFile::of(file)?;
-    (cursors.iter()).try_for_each(|it| writeln!(draft, "{it}"))?;
+    for (cursor, excused) in cursors {
+        let excused = excused.map_or(String::new(), |it| format!("/{it:x}"));
+        writeln!(draft, "{cursor}{excused}")?;
+    }
     Ok(draft.commit()?)
 }

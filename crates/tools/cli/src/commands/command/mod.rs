@@ -153,6 +153,11 @@ impl Selection {
         let is_excused = |why| why == api::commands::Refused::NoSuchCommand && tally.has_commands();
         let failures = tally.failures(is_excused);
         ensure!(failures.is_empty(), "{failures}");
+        let without_it = tally.failures(|_| false);
+        ensure!(
+            without_it.is_empty() || action != Action::Cancel || !tally.has_any_expired(),
+            "{without_it}\nthe command has expired and will not be offered, but a mailbox may have forgotten by now that it was done"
+        );
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use api::commands::{CommandStatus, Commands, Handled, Refused, State};
+use keys::WallTime;
 use wire::SessionId;
 
 use super::vehicles::List;
@@ -18,6 +19,7 @@ pub struct Tally {
     shown: Vec<CommandStatus>,
     states: BTreeMap<State, u64>,
     refused: BTreeMap<Refused, Vec<SessionId>>,
+    first_expiry: Option<WallTime>,
 }
 
 impl Tally {
@@ -28,6 +30,7 @@ impl Tally {
             shown: Vec::new(),
             states: BTreeMap::new(),
             refused: BTreeMap::new(),
+            first_expiry: None,
         }
     }
 
@@ -46,6 +49,8 @@ impl Tally {
             io::stdout().write_all(&lines)?;
         }
         for command in answer.commands {
+            let expiry = self.first_expiry.get_or_insert(command.expires_ms);
+            *expiry = command.expires_ms.min(*expiry);
             *self.states.entry(command.state).or_default() += 1;
             (self.shown).extend(Some(command).filter(|_| !self.list.is_from_a_file));
         }
@@ -57,6 +62,11 @@ impl Tally {
 
     pub fn has_commands(&self) -> bool {
         !self.states.is_empty()
+    }
+
+    pub fn has_any_expired(&self) -> bool {
+        self.states.contains_key(&State::Expired)
+            || self.first_expiry.is_some_and(|it| it <= times::now())
     }
 
     pub fn count_of(&self, is_counted: impl Fn(State) -> bool) -> u64 {

@@ -7,7 +7,7 @@ use types::mail::{
 };
 use wire::{CommandId, SessionId};
 
-use super::{Leader, LeaderView, MAX_BYTES, Standing, standing};
+use super::{Leader, LeaderView, MAX_BYTES, MAX_BYTES_FOR_CANCELS, Standing, standing};
 use crate::{
     context::Context,
     messages::Reply,
@@ -19,8 +19,6 @@ use crate::{
 
 /// Of the feed. With the longest results, that is about 200 kB.
 const CHANGES_A_PAGE: usize = 500;
-/// So that a rollout which has filled the shard can still be barred for 140,000 vehicles that it has not reached.
-const BYTES_FOR_CANCELS: u64 = 8 << 20;
 
 /// Which of a mailbox's letters a call concerns.
 #[derive(Clone, Copy)]
@@ -153,16 +151,19 @@ impl Leader {
 
     /// Whether it is a setting that was replaced by one which the mailbox had taken before it.
     fn was_overtaken(&self, session: SessionId, id: CommandId) -> bool {
-        let letters = self.mail.boxes.letters(session);
-        let mut from_it = letters.rev().skip_while(|(_, it)| it.heading.id != id);
-        from_it
-            .next()
-            .is_some_and(|(letter, Batch { heading, .. })| {
-                letter.progress.state == State::Replaced
-                    && from_it.any(|(_, it)| {
-                        it.heading.setting == heading.setting && it.heading.issued > heading.issued
-                    })
-            })
+        let mut from_it = self
+            .mail
+            .boxes
+            .letters(session)
+            .skip_while(|(_, it)| it.heading.id != id);
+        from_it.next().is_some_and(|(letter, batch)| {
+            let is_its_cause = |(later, its): (&Letter, &Batch)| {
+                its.heading.setting == batch.heading.setting && later.batch < letter.change
+            };
+            letter.progress.state == State::Replaced
+                && letter.changed_at() == letter.accepted_at()
+                && !from_it.any(is_its_cause)
+        })
     }
 
     fn admit_letter(
@@ -177,10 +178,8 @@ impl Leader {
         };
         let first_issued = self.mail.boxes.marks.first_issued(heading.id, view.date);
         let issued = first_issued.map_or(heading.issued, |it| it.min(heading.issued));
-        let may_have_had_it = |it: &Mailbox| {
-            issued <= it.forgotten.0
-                || (it.spent.iter()).any(|it| it.0 == heading.id && view.date < it.1)
-        };
+        let may_have_had_it =
+            |it: &Mailbox| issued <= it.forgotten.0 || it.has_spent(heading, view.date);
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
             let is_same = it.heading.fingerprint == heading.fingerprint
                 && it.heading.sender.name == heading.sender.name;
@@ -230,25 +229,31 @@ impl Leader {
         let letters = letters.filter(|(letter, batch)| {
             wanted.includes(batch) && (wanted.id.is_some() || letter.is_pending())
         });
+        // The id of a letter that has ended in another way would not be kept for as long as a cancelled one's.
+        let binds = |it: &Letter| {
+            it.is_pending() || it.progress.may_have_arrived || it.progress.state == State::Cancelled
+        };
+        let to_bar = (wanted.id).filter(|_| {
+            matches!(action, Action::Cancel | Action::Abandon)
+                && !letters.clone().any(|it| binds(it.0))
+        });
         let letters =
             Vec::from_iter(letters.map(|(it, _)| (it.batch, it.progress.may_have_arrived)));
         let known = self.session(session, view);
-        let is_unknown = letters.is_empty() && wanted.id.is_some();
+        let unknown = wanted.id.filter(|_| letters.is_empty());
+        let may_have_arrived = match unknown.zip(self.mail.boxes.of(session)) {
+            Some((id, mailbox)) => mailbox.spent.may_have_arrived(id, view.date),
+            None => letters.iter().any(|it| it.1),
+        };
+        let is_full = self.mail.boxes.totals().bytes > MAX_BYTES_FOR_CANCELS;
         let refused = match action {
             _ if !known.is_a_vehicles() => Some(Refused::UnknownVehicle),
-            Action::Cancel | Action::Abandon
-                if is_unknown && self.mail.boxes.totals().bytes > MAX_BYTES + BYTES_FOR_CANCELS =>
-            {
-                Some(Refused::NoRoom)
-            }
-            _ if is_unknown => Some(Refused::NoSuchCommand),
-            Action::Cancel if letters.iter().any(|it| it.1) => Some(Refused::MayHaveArrived),
-            _ => None,
+            Action::Cancel if may_have_arrived => Some(Refused::MayHaveArrived),
+            _ if to_bar.is_some() && is_full => Some(Refused::NoRoom),
+            _ => unknown.map(|_| Refused::NoSuchCommand),
         };
-        if let (Some(Refused::NoSuchCommand), Action::Cancel | Action::Abandon, Some(id)) =
-            (refused, action, wanted.id)
-        {
-            self.bar_id(session, id, view);
+        if let Some(id) = to_bar.filter(|_| known.is_a_vehicles() && !is_full) {
+            self.bar_id(session, id, wanted.only_from, view);
         }
         for &(batch, may_have_arrived) in &letters {
             let step = match action {
@@ -298,7 +303,10 @@ impl Leader {
             feed
         });
         let forgotten = boxes.marks.last_result(wanted.only_from);
-        let results_missed = cursor.after < forgotten;
+        let last_missed = (cursor.after < forgotten).then_some(Cursor {
+            after: forgotten,
+            ..cursor
+        });
         let unread = &feed[feed.partition_point(|it| it.0 <= cursor.after)..];
         let mut outcomes = Vec::new();
         for &(number, session) in unread.iter().take(8 * CHANGES_A_PAGE) {
@@ -320,7 +328,7 @@ impl Leader {
         Answer {
             outcomes,
             next,
-            results_missed,
+            last_missed,
         }
     }
 }

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use keys::WallTime;
 use types::mail::State;
-use wire::{Envelope, MailReply, MailRequest, Piece, Receipt, SessionId, Waiting};
+use wire::{Envelope, Handled, MailReply, MailRequest, Piece, Receipt, SessionId, Waiting};
 
-use super::{Leader, LeaderView, Standing, standing};
+use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS, Standing, standing};
 use crate::{
     context::Context,
     messages::{Forwarded, Mail, Uncommitted, Verdict},
@@ -26,7 +26,7 @@ impl Leader {
             _ if !matches!(verdict, Verdict::Saved { .. }) => return None,
             Forwarded::Mail { request, bytes, .. } => {
                 let request = MailRequest::parse(request)?;
-                Mail::Reply(self.reply_to(forwarded.session(), request, bytes, view, cx))
+                Mail::Reply(self.reply_to(forwarded.session(), request, bytes, view, cx)?)
             }
             _ if self.mail.boxes.totals().pending == 0 => return None,
             _ => Mail::Waiting(waiting(self.next_letter(forwarded.session(), view.date)?.1)),
@@ -42,6 +42,7 @@ impl Leader {
         next.filter(|(it, _)| it.progress.state != State::Held)
     }
 
+    /// With no reply, the vehicle asks again.
     #[cold]
     fn reply_to(
         &mut self,
@@ -50,16 +51,28 @@ impl Leader {
         packet_bytes: u16,
         view: &LeaderView<'_>,
         cx: &Context,
-    ) -> Bytes {
+    ) -> Option<Bytes> {
         if let Some(Receipt {
             id,
             handled,
             result,
         }) = request.receipt
-            && let Some(batch) = self.batch_with(session, id)
         {
-            let step = Step::Receipt(handled, Bytes::copy_from_slice(result));
-            self.take_step(session, batch, step, view);
+            let letter = self
+                .mail
+                .boxes
+                .letters(session)
+                .find(|it| it.1.heading.id == id);
+            let is_full = self.mail.boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;
+            match letter.map(|(it, _)| (it.batch, it.progress.state)) {
+                Some((_, State::Abandoned)) if is_full => return None,
+                Some((batch, _)) => {
+                    let step = Step::Receipt(handled, Bytes::copy_from_slice(result));
+                    self.take_step(session, batch, step, view);
+                }
+                None if handled == Handled::Done => self.miss_result(session, id, view),
+                None => {}
+            }
         }
         self.tidy_mailbox(session, view, cx);
         let mut reply = MailReply {
@@ -67,7 +80,7 @@ impl Leader {
             piece: None,
         };
         let Some((letter, batch)) = self.next_letter(session, view.date) else {
-            return reply.to_bytes().into();
+            return Some(reply.to_bytes().into());
         };
         reply.waiting = waiting(batch);
         let (Some(offset), Some(signature), Standing::Good(record)) = (
@@ -75,7 +88,7 @@ impl Leader {
             &letter.signature,
             standing(&batch.heading.sender, cx.directory()),
         ) else {
-            return reply.to_bytes().into();
+            return Some(reply.to_bytes().into());
         };
         let (record, root_signature) = record.as_signed(cx.directory().group);
         let envelope = Envelope {
@@ -87,12 +100,7 @@ impl Leader {
         let (envelope, batch) = (envelope.to_bytes(), letter.batch);
         self.take_step(session, batch, Step::Offer, view);
         reply.piece = Some(Piece::of(&envelope, offset, packet_bytes.into()));
-        reply.to_bytes().into()
-    }
-
-    pub(super) fn batch_with(&self, session: SessionId, id: wire::CommandId) -> Option<u64> {
-        let mut letters = self.mail.boxes.letters(session);
-        Some(letters.find(|(_, it)| it.heading.id == id)?.0.batch)
+        Some(reply.to_bytes().into())
     }
 }
 

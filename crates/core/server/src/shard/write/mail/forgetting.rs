@@ -11,6 +11,7 @@ use super::{Leader, LeaderView, MAX_BYTES};
 use crate::shard::state::{
     mail::{Batch, Change, Letter, Step},
     mail_marks::{Marks, Rollout},
+    spent_ids::{Fate, Spent},
 };
 
 /// A mailbox remembers this many of the letters that ended last, for this long and until they expire. Those that
@@ -41,11 +42,30 @@ impl Leader {
         (changes.into_iter()).for_each(|it| self.change_mail(it, view));
     }
 
-    /// For a cancel that has found nothing, since its command may still be on its way.
-    pub(super) fn bar_id(&mut self, session: SessionId, id: CommandId, view: &LeaderView<'_>) {
+    /// For a cancel that has ended no letter, since a copy of its command may still be on its way.
+    pub(super) fn bar_id(
+        &mut self,
+        session: SessionId,
+        id: CommandId,
+        sender: Option<&str>,
+        view: &LeaderView<'_>,
+    ) {
         if self.ledger.version >= GroupVersion::V3 {
-            let until = later(view.date, MAX_LIFE + MAX_CLOCK_LEAD);
-            self.change_mail(Change::Spend(session, id, until), view);
+            let (until, fate) = (
+                later(view.date, MAX_LIFE + MAX_CLOCK_LEAD),
+                Fate::barred_by(sender),
+            );
+            self.change_mail(Change::Spend(session, Spent { id, until, fate }), view);
+        }
+    }
+
+    /// For a result that has no letter. If it is the first for a forgotten one, the feed's readers are told.
+    pub(super) fn miss_result(&mut self, session: SessionId, id: CommandId, view: &LeaderView<'_>) {
+        let mailbox = self.mail.boxes.of(session);
+        if let Some(mut spent) = mailbox.and_then(|it| it.spent.unanswered(id, view.date)) {
+            spent.fate = Fate::Answered;
+            self.change_mail(Change::Spend(session, spent), view);
+            self.change_mail(Change::MissResult(session), view);
         }
     }
 
@@ -70,9 +90,7 @@ impl Leader {
         // By when they ended, since one that waited for a parked vehicle ends long after those behind it.
         let ended_later = (all.iter())
             .filter(|it| !it.is_pending() && kind(it) == kind(letter) && it.change > letter.change);
-        if all.len() > ENDED_KEPT && ended_later.count() >= ENDED_KEPT {
-            return true;
-        }
+        let is_pushed_out = all.len() > ENDED_KEPT && ended_later.count() >= ENDED_KEPT;
         let is_older_than = |age| letter.changed_at() + age < view.time;
         let is_due = batch.heading.expires <= view.date && is_older_than(ENDED_KEPT_FOR);
         let must_make_room = self.is_short_of_room() && is_older_than(ENDED_KEPT_AT_LEAST);
@@ -81,10 +99,12 @@ impl Leader {
             !(all.iter()).any(|it| it.batch > letter.batch && it.progress.handled.is_some())
                 && !self.session(session, view).revoked
         };
+        let is_old = is_pushed_out || is_due || must_make_room;
         match letter.progress.state {
-            State::Received => (is_due || must_make_room) && !may_get_a_result(),
-            State::Abandoned => must_make_room || is_due && !may_get_a_result(),
-            _ => is_due || must_make_room,
+            // Any number may be offered to a vehicle that hears nothing.
+            State::Abandoned if is_pushed_out && letter.progress.handled.is_none() => true,
+            State::Received | State::Abandoned => is_old && !may_get_a_result(),
+            _ => is_old,
         }
     }
 
@@ -97,7 +117,14 @@ impl Leader {
         view: &LeaderView<'_>,
     ) -> Vec<Change> {
         let (boxes, heading, progress) = (&self.mail.boxes, &batch.heading, &letter.progress);
-        let spend = |until| Change::Spend(session, heading.id, until);
+        let fate = match progress.state {
+            State::Done | State::Rejected => Fate::Answered,
+            _ if progress.may_have_arrived => Fate::Unanswered,
+            State::Cancelled => Fate::Cancelled,
+            _ => Fate::Unoffered,
+        };
+        let id = heading.id;
+        let spend = |until| Change::Spend(session, Spent { id, until, fate });
         if progress.state == State::Replaced {
             let is_shared = boxes.marks.first_issued(heading.id, view.date).is_some()
                 || batch.is_for_many()
@@ -112,7 +139,7 @@ impl Leader {
                     Change::Mark(Marks::of_a_rollout(heading.id, rollout)),
                     spend(WallTime(0)),
                 ],
-                false => Vec::new(),
+                false => vec![spend(heading.expires)],
             };
         }
         let until = match self.is_short_of_room() && progress.state != State::Cancelled {

@@ -28,6 +28,11 @@ use crate::{
 /// All of them are in each checkpoint, and a peer takes none whose state is over 48 MiB. It is room for a pending
 /// command to each of 120,000 vehicles, or for a full mailbox of short ones for each of 5,000.
 const MAX_BYTES: u64 = 32 << 20;
+/// So that a rollout which has filled the shard can still be barred for 140,000 vehicles that it has not reached.
+const MAX_BYTES_FOR_CANCELS: u64 = MAX_BYTES + (8 << 20);
+/// An abandoned letter keeps no room for a result, or `cancel --force` would free none. Beyond this, its vehicle keeps
+/// the result until others have been forgotten.
+const MAX_BYTES_FOR_LATE_RESULTS: u64 = MAX_BYTES_FOR_CANCELS + (2 << 20);
 /// Each tick looks at this many mailboxes, in about 30 µs. Any that is used is looked at then too.
 const SWEPT_A_TICK: usize = 128;
 
