@@ -23,6 +23,7 @@ assert HINT not in old.run("erase", "known").stderr
 old.lose_every_disk()
 shutil.rmtree(backups)
 shutil.copytree(earlier, backups)
+shutil.rmtree(f"{old.lake}/group-{old.id}/vouchers")  # Or the restore would keep those reports.
 
 new, misled = Restored(old).found(), []
 for name, reports in sent.items():

@@ -155,7 +155,7 @@ impl Session {
 
     /// A revocation alone does not show that a vehicle exists: one made by name goes to every shard.
     pub fn is_a_vehicles(&self) -> bool {
-        ({ self.public_key }).is_some() || self.has_connected()
+        ({ self.public_key }).is_some() || self.has_connected() || self.position.next > 0
     }
 
     /// Its last report was received no earlier than this.
