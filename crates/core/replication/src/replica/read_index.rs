@@ -21,6 +21,10 @@ const MAX_SLACK_TICKS: u32 = 3;
 #[derive(Default)]
 pub(super) struct ReadIndex {
     sent: u64,
+    /// The last that a quorum has answered.
+    answered: u64,
+    /// The last that [`Replica::ask_for_a_round`] has named.
+    wanted: u64,
     /// At most one a turn, and a leader whose rounds go unanswered soon stands down.
     unanswered: VecDeque<Round>,
     /// The newest read that waits for a round to be sent.
@@ -33,6 +37,7 @@ struct Round {
     number: u64,
     sent_at: Duration,
     read: Option<Read>,
+    is_wanted: bool,
 }
 
 struct Read {
@@ -53,6 +58,18 @@ impl Replica {
         }
     }
 
+    /// Names a round that has yet to be sent. It goes as soon as the last one that was asked for has been answered.
+    pub(crate) fn ask_for_a_round(&mut self) -> u64 {
+        self.leadership.as_mut().map_or(u64::MAX, |it| {
+            it.read_index.wanted = it.read_index.sent + 1;
+            it.read_index.wanted
+        })
+    }
+
+    pub(crate) fn is_answered(&self, round: u64) -> bool {
+        (self.leadership.as_ref()).is_some_and(|it| round <= it.read_index.answered)
+    }
+
     /// The latest moment at which we are sure that no later leader had been elected. It is when the
     /// heartbeats were sent, so replies that waited out a pause cannot make it look recent.
     pub fn quorum_heard_at(&self) -> Option<Duration> {
@@ -69,7 +86,10 @@ impl Replica {
             let rounds = &leadership.read_index;
             rounds.quorum_heard_at.is_some()
                 && rounds.unanswered.len() <= USUAL_OPEN_ROUNDS + slack_ticks as usize
-                && rounds.unanswered.iter().all(|it| it.read.is_none())
+                && rounds
+                    .unanswered
+                    .iter()
+                    .all(|it| it.read.is_none() && !it.is_wanted)
                 && (leadership.followers.get(&follower)).is_some_and(|it| it.is_steady(slack_ticks))
         })
     }
@@ -96,11 +116,11 @@ impl Replica {
 
     /// Neither a read nor a new leader's lease waits for the next tick.
     pub(super) fn send_round_if_awaited(&mut self, now: Duration) {
-        if self
-            .leadership
-            .as_ref()
-            .is_some_and(|it| it.read_index.next_read.is_some() || it.read_index.sent == 0)
-        {
+        let is_awaited = |it: &ReadIndex| {
+            let is_wanted = it.wanted > it.sent && it.unanswered.iter().all(|it| !it.is_wanted);
+            is_wanted || it.next_read.is_some() || it.sent == 0
+        };
+        if (self.leadership.as_ref()).is_some_and(|it| is_awaited(&it.read_index)) {
             self.send_round(now);
         }
     }
@@ -116,6 +136,7 @@ impl Replica {
             number: rounds.sent,
             sent_at: now,
             read: rounds.next_read.take(),
+            is_wanted: rounds.wanted == rounds.sent,
         });
         self.round = rounds.sent;
         for follower in leadership.followers.values_mut().filter(|it| it.is_live()) {
@@ -155,7 +176,7 @@ impl Replica {
             .pop_front_if(|round| round.number <= answered)
         {
             rounds.quorum_heard_at = Some(round.sent_at);
-            rounds.unanswered_ticks = 0;
+            (rounds.answered, rounds.unanswered_ticks) = (round.number, 0);
             self.events.extend(
                 round
                     .read

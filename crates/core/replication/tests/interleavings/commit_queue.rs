@@ -22,7 +22,7 @@ fn no_proof_is_given_until_three_servers_have_every_earlier_entry() {
     let mut bench = Bench::founded();
     let mut queue = propose(1, &mut bench);
     queue.next = 2;
-    queue.propose_nothing();
+    queue.propose_nothing(&mut bench.server(1).replica);
 
     bench.work(1, &[2]);
     assert_eq!(pop(&mut queue, &mut bench), None);
@@ -45,4 +45,25 @@ fn another_leaders_entry_at_the_same_index_is_no_proof() {
 
     assert!(bench.server(1).replica.applied() > applied);
     assert_eq!(pop(&mut queue, &mut bench), None);
+}
+
+/// Bugs 1300 and 1301.
+#[test]
+fn what_needs_no_entry_takes_one_round_trip_and_a_deposed_leader_never_says_it() {
+    for is_deposed in [false, true] {
+        let mut bench = Bench::founded();
+        if is_deposed {
+            bench.forget_leader(&[3, 4, 5]);
+            bench.elect(3, &[4, 5]);
+        }
+        let mut queue = CommitQueue::new(bench.status(1).term);
+        queue.next = 1;
+        queue.propose_nothing(&mut bench.server(1).replica);
+        bench.end_turn(1);
+        assert_eq!(pop(&mut queue, &mut bench), None);
+
+        bench.round_trip(1, &[2, 3]);
+
+        assert_eq!(pop(&mut queue, &mut bench), (!is_deposed).then_some(1));
+    }
 }

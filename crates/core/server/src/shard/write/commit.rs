@@ -10,7 +10,7 @@ use super::leader::Leader;
 use crate::{
     Counters,
     context::Context,
-    messages::{Requester, ResponseBody, Uncommitted},
+    messages::{Mail, Requester, ResponseBody, Uncommitted, Verdict},
     rpc::Rpc,
 };
 
@@ -69,7 +69,11 @@ impl Leader {
             self.lone_probe_bytes = None;
             self.draft.clear();
         } else if !self.withheld.next.responses.is_empty() {
-            self.withheld.propose_nothing();
+            let mut responses = self.withheld.next.responses.iter();
+            match responses.all(|(_, it)| outlasts_our_term(it)) {
+                true => self.withheld.repeat(),
+                false => self.withheld.propose_nothing(replica),
+            }
         }
     }
 
@@ -111,4 +115,23 @@ impl Leader {
             }
         }
     }
+}
+
+/// What is saved stays so, and "not now" promises nothing. Those are the answers to an overload's retries, which must add
+/// no traffic. A welcome only offers a generation, which the ticket's first packet must commit.
+fn outlasts_our_term(response: &ResponseBody<Uncommitted>) -> bool {
+    let ResponseBody::Verdicts { verdicts, mail, .. } = response else {
+        return false;
+    };
+    let lasts = |(_, it): &(_, Verdict<_>)| {
+        matches!(
+            it,
+            Verdict::Saved { .. }
+                | Verdict::Known { .. }
+                | Verdict::Busy { .. }
+                | Verdict::OverQuota { .. }
+                | Verdict::DiskFull
+        )
+    };
+    verdicts.iter().all(lasts) && mail.iter().all(|(_, it)| matches!(it, Mail::Waiting(_)))
 }
