@@ -1,10 +1,12 @@
-"""A drained server's route is withdrawn. It must stay so once the server has been removed, and then stopped."""
+"""A drained server's route is withdrawn. It must stay so once the server has been removed, and then stopped.
+With `unawares` it is removed while it is down, and so never hears of that."""
 
 import atexit
 import re
 import shutil
 import socket
 import subprocess as sp
+import sys
 
 from group import BINARY, Group, cannot_tell, verdict
 from https import call
@@ -36,10 +38,14 @@ atexit.register(sp.Popen(["bird", "-f", "-c", config, "-s", control]).kill)
 until(routes, 60, "BIRD")
 atexit.register(sp.Popen([BINARY, "announce", "--config", group.config(6), "--bird-socket", control]).kill)
 until(lambda: "wrenfield_healthy" in routes(), 60, "its route")
-group.must("drain", 6)
+is_told = "unawares" not in sys.argv
+group.must("drain", 6) if is_told else group.kill(6)
 until(lambda: not routes(), 60, "its route to be withdrawn")
 group.must("remove", 6, "--yes")
-until(lambda: call(group, 6, "servers/6", "GET", "/v1/health")[1] == "removed", 60, "it to hear of that")
+if is_told:
+    until(lambda: call(group, 6, "servers/6", "GET", "/v1/health")[1] == "removed", 60, "it to hear of that")
+else:
+    group.start(6)
 while_running = until(routes, 10)
 group.kill(6)
 once_stopped = until(routes, 5)

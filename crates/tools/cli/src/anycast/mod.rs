@@ -4,6 +4,8 @@ pub mod bird;
 pub mod own_server;
 pub mod peers;
 
+type Answer = Result<api::Health, api::Error>;
+
 /// How much use a server is to vehicles, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fitness {
@@ -19,7 +21,17 @@ impl Fitness {
         Self::by(&server.health())
     }
 
-    fn by(health: &Result<api::Health, api::Error>) -> Self {
+    /// A peer that refuses our credentials, where our own server does not, knows that we have been removed. Ours may
+    /// never hear of that, and any peer is fitter.
+    fn of_a_peer(theirs: &Answer, ours: &Answer) -> Self {
+        let refuses = |it: &Answer| matches!(it, Err(api::Error::Rejected { status: 403, .. }));
+        match refuses(theirs) && !refuses(ours) {
+            true => Self::Healthy,
+            false => Self::by(theirs),
+        }
+    }
+
+    fn by(health: &Answer) -> Self {
         match health {
             Ok(api::Health::Healthy) => Self::Healthy,
             // Its peers no longer speak to it.

@@ -85,9 +85,10 @@ impl Peers {
                 // Ours is held to the same test as the peer, or a group that is slow all over would withdraw everywhere.
                 let own = own.max(Fitness::by(&health));
                 let asked_at = Instant::now();
-                match Fitness::of(&api.at(address)) {
-                    theirs if theirs > own => self.lock().sighting = Some((asked_at, theirs)),
-                    _ => addresses.rotate_left(1),
+                let theirs = Fitness::of_a_peer(&api.at(address).health(), &health);
+                match theirs > own {
+                    true => self.lock().sighting = Some((asked_at, theirs)),
+                    false => addresses.rotate_left(1),
                 }
             }
             thread::sleep(ASK_EVERY);
