@@ -8,11 +8,15 @@ import sys
 from every_call import ROLES, VANS, Call, about_the_group, about_vehicles, check_covers_the_api, make_all
 from group import Group, need, verdict
 from https import dead, panics
+from previous_release import previous
 from restore_rig import Fleet, wait_for
 from rig import behind_proxies
+from stores_rig import Fleet as FleetWithRegions
 
-ASKED, ADDED, NO_ROOT = 6, 7, 9999
 STATE = sys.argv[1]
+# In these, the server that is asked must be far from the vans' shard.
+SITES, ASKED = ([1] * 11, 2) if STATE in ("given-up", "two-regions", "missed-a-split") else ([2, 2, 2], 6)
+ADDED, NO_ROOT = sum(SITES) + 1, 9999
 
 
 def get(path, server=1):
@@ -29,7 +33,8 @@ def cut_off():
 
 
 def add_a_site():
-    group.must("add", "--site", "s4", "--location", "4,0", "--listen", ",".join(group.addresses(ADDED)))
+    place = "--location", f"{len(SITES) + 1},0", *(["--region", "us"] if STATE == "two-regions" else [])
+    group.must("add", "--site", "new", *place, "--listen", ",".join(group.addresses(ADDED)))
     group.tune(ADDED)
     group.edit(group.config(ADDED), r"(?m)^id = ", f'dial_from = "{group.net}.{ADDED}"\nid = ')
     group.edit(group.config(ADDED), r":27101", ":27111")
@@ -63,6 +68,33 @@ def fill_disks():
     restart(*range(1, ADDED + 1))
 
 
+def give_up_the_shard():
+    group.with_archive().await_archived()
+    lost = get("/v1/directory")["layout"]["shards"][str(root)]["placement"]["holders"]
+    need(ASKED not in lost, f"the shard is on {lost}")
+    group.power_off(*lost)
+    group.must("unsafe-recover", *lost, "--yes", timeout=300)
+
+
+def start_an_unconfirmed_root():
+    """As when `add` is interrupted. The root is dropped after a minute."""
+    addresses = dict(zip(("vehicles", "peers", "api"), group.addresses(ADDED + 1)))
+    layout = get("/v1/directory")["layout"]
+    site = len(layout["sites"]) + 1
+    member = {"name": "late.1", "site": site, "addresses": addresses, "draining": False}
+    body = {"member": member, "site": {**layout["sites"]["1"], "name": "late"}}
+    for it in Call("PUT /v1/servers/{id}", ADDED + 1, body), Call("PUT /v1/sites/{site}/shard", site):
+        wait_for(it.route, lambda it=it: it.make(group, 1) == (200, {"waiting_for": []}))
+    wait_for("the root", lambda: len(get("/v1/directory", ASKED)["layout"]["shards"]) > len(layout["shards"]))
+
+
+def forget_the_bootstrap():
+    """The servers then know only the founding file, and the callers still have their ids."""
+    group.power_off(*(servers := list(group.servers)))
+    group.restart_empty(*servers)
+    wait_for("the API", lambda: Call("GET /v1/health").make(group, ASKED)[0] == 200)
+
+
 STATES = {
     "healthy": lambda: None,
     "missed-a-site": lambda: None,
@@ -73,9 +105,22 @@ STATES = {
     "paused": lambda: group.with_archive().must("archive", "pause"),
     "no-store": lose_the_store,
     "full": fill_disks,
+    "not-bootstrapped": forget_the_bootstrap,
+    "retired-site": lambda: group.must("remove", "--site", "new", "--yes", timeout=600),
+    "given-up": give_up_the_shard,
+    "missed-a-split": lambda: (group.await_health(), cut_off(), split()),
+    "unfinalised": lambda: None,
+    "two-regions": lambda: None,
+    "unconfirmed-root": start_an_unconfirmed_root,
 }
 
-group = Fleet([2, 2, 2])
+if STATE == "two-regions":
+    group = FleetWithRegions(SITES, regions=["eu"] * 6 + ["us"] * 5)
+elif STATE == "unfinalised":
+    group = Fleet(SITES, binary=previous(release="0.2.0"))
+    group.binary = Group.binary
+else:
+    group = Fleet(SITES)
 # The server that is yet to be added needs a proxy too.
 group.count, group.edit = ADDED, lambda path, *edit: os.path.exists(path) and Group.edit(path, *edit)
 behind_proxies(group).count = ADDED - 1
@@ -89,7 +134,7 @@ if STATE == "missed-a-site":
     cut_off()
 add_a_site()
 for van in VANS:
-    group.must("enroll", van, "--home", "s4", *(["--gateway", "depot"] if van == "bridged" else []))
+    group.must("enroll", van, "--home", "new", *(["--gateway", "depot"] if van == "bridged" else []))
 need(group.send("read", range(10), via=1), "the van is not acknowledged")
 sessions = {it: get(f"/v1/vehicles/{it}")["session"] for it in VANS}
 root = shard = int(sessions["read"][:4], 16)
@@ -118,6 +163,8 @@ def is_right(call, status, answer):
         return True
     if call.route.endswith("/undo"):
         return "NotOnRecord" in json.dumps(answer)
+    if STATE == "given-up" and status in (409, 410):
+        return any(it in json.dumps(answer).lower() for it in ('"givenup"', '"lost"', '"revoked"'))
     if status == 200 and call.route.endswith("/reports"):
         return len(answer["reports"]) == (1 if "last" in call.query else 10)
     return status == 200 and answer is not None
