@@ -43,13 +43,18 @@ impl Witnesses {
             let leads = it.replica.leader == Some(it.seen_by);
             (it.is_leading(), leads, it.replica.applied)
         };
-        if self
-            .logs
-            .get(&log)
-            .is_none_or(|best| weight(&seen) > weight(best))
-        {
-            self.logs.insert(log, seen);
+        let (mut best, other) = match self.logs.remove(&log) {
+            Some(best) if weight(&best) >= weight(&seen) => (best, Some(seen)),
+            other => (seen, other),
+        };
+        // A blank replica shows itself only to the voters that it knows of, which are the log's first.
+        if let Some(other) = other.filter(|_| !best.is_leading()) {
+            let it = &mut best.replica;
+            let votes = |id: &ServerId| it.voters.contains(id) || it.outgoing.contains(id);
+            let blank = it.blank.iter().chain(&other.replica.blank).copied();
+            it.blank = Vec::from_iter(BTreeSet::from_iter(blank.filter(votes)));
         }
+        self.logs.insert(log, best);
         is_settled
     }
 }
