@@ -121,3 +121,44 @@ fn a_vehicle_gives_ages_only_under_a_ticket_from_a_finalised_group() {
     world.run_until_whole(MINUTE);
     assert!(gives_ages(&mut world));
 }
+
+/// No server can know which binary its machine will start next. The storms put that one right, and nobody does here.
+#[test]
+fn a_group_heals_unaided_if_finalising_overtakes_a_rollback() {
+    for (seed, stops_after_ms) in (1..).zip([0, 20, 200, 3000]) {
+        let shape = Shape {
+            founded_on: GroupVersion::V2,
+            replace_after: MINUTE / 4,
+            ..Shape::calm(6, 1, 4)
+        };
+        let (mut world, late) = (World::new(seed, shape), ServerId(seed as u16));
+        world.is_reporting = true;
+        for id in 1..=6 {
+            world.run_until_whole(MINUTE);
+            restart(&mut world, id, GroupVersion::CURRENT, OnDisk::Kept);
+        }
+        world.run_until_whole(MINUTE);
+
+        world.inflict(Fault::Install(late, GroupVersion::V2));
+        assert!(world.finalise());
+        world.run_for(Duration::from_millis(stops_after_ms));
+        world.inflict(Fault::Restart(late, OnDisk::Kept));
+
+        world.run_until_acked(MINUTE / 4);
+        world.run_until(2 * MINUTE, |world| {
+            let mut placements = world.directory().layout.placements();
+            let (log, _) = placements.find(|(_, it)| it.holders.contains(&late))?;
+            Some(format!("{log} has not been repaired"))
+        });
+        assert!(world.has_done_all_commands());
+        let doubts = world.assessment().doubts;
+        assert!(
+            doubts
+                .iter()
+                .any(|it| it.subject == health::Subject::Server(late))
+        );
+        restart(&mut world, late.0, GroupVersion::CURRENT, OnDisk::Kept);
+        world.run_until_whole(MINUTE);
+        world.audit();
+    }
+}
