@@ -14,7 +14,7 @@ use directory::{
     Bucket, Description, DiskUsage, LogId, Piece, PieceId, Pieces, SegmentId, ServerId,
 };
 use segments::{CheckedPiece, FIRST_KEY, Part};
-use server::LogStatus;
+use server::{Job, LogStatus};
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,6 +39,8 @@ pub(crate) struct Decoder {
     /// The reports of each entry, and the index of each checkpoint, likewise. Every deletion has them all looked at again.
     entries: RefCell<BTreeMap<u64, Vec<(SessionId, u64)>>>,
     checkpoints: RefCell<BTreeMap<u64, Option<u64>>>,
+    /// Every part that some server's manifest has listed as lost.
+    given_up: BTreeSet<(ShardId, PieceId)>,
     /// A false checkpoint can give a session a false hash. Its vehicle then saves what it holds again, under later numbers.
     pub allows_renumbering: bool,
 }
@@ -46,6 +48,17 @@ pub(crate) struct Decoder {
 type Versions = BTreeMap<u64, Option<Rc<Decoded>>>;
 
 impl Decoder {
+    pub fn note_losses_in(&mut self, job: &Job) {
+        let Job::Manifest { shard, manifest } = job else {
+            return;
+        };
+        for it in manifest.segments().iter() {
+            let (segment, parts) = (it.id, Piece::PARTS.into_iter());
+            let lost = parts.filter(|&piece| it.lost.contains(piece));
+            (self.given_up).extend(lost.map(|piece| (*shard, PieceId { segment, piece })));
+        }
+    }
+
     pub fn decode(&self, shard: ShardId, id: PieceId, bytes: &[u8]) -> Option<Rc<Decoded>> {
         let mut seen = self.seen.borrow_mut();
         let known = seen.entry((shard, id)).or_default().entry(xxh3_64(bytes));
@@ -300,6 +313,9 @@ fn runs_of<'a>(
 
 /// Three parts that some disk has parity for, and the disks whose pieces fit them.
 struct Stripe {
+    /// The parts that a manifest has listed as lost. The parity is made again as if those were empty, so a rebuild
+    /// needs no file of them.
+    given_up: Vec<Piece>,
     parts: [Rc<Decoded>; 3],
     holders: Vec<(ServerId, Piece)>,
 }
@@ -573,9 +589,8 @@ impl World {
                 let coded = stripes
                     .iter()
                     .filter(|it| it.run_of(session).is_some_and(|run| run.contains(&seq)));
-                let (given_up, coded): (Vec<_>, Vec<_>) = coded
-                    .map(|it| (self.parts_given_up(it), &it.holders))
-                    .unzip();
+                let (given_up, coded): (Vec<_>, Vec<_>) =
+                    coded.map(|it| (&it.given_up, &it.holders)).unzip();
                 let is_fatal = |lost: &&BTreeSet<ServerId>| {
                     let left = |holders: &[(ServerId, Piece)], given_up: &[Piece]| -> Pieces {
                         holders
@@ -602,16 +617,6 @@ impl World {
                 }
             }
         }
-    }
-
-    /// An unsafe recovery makes the parity again as if the parts that it gave up were empty, so a rebuild needs no file of those.
-    fn parts_given_up(&self, stripe: &Stripe) -> Vec<Piece> {
-        if self.directory().layout.unsafe_recoveries.count == 0 {
-            return Vec::new();
-        }
-        let parts = Piece::PARTS.into_iter().zip(&stripe.parts);
-        let left_out = parts.filter(|(_, part)| part.description == Default::default());
-        left_out.map(|(piece, _)| piece).collect()
     }
 
     /// Of each disk that has any of the `wanted` shards, and has not gone.
@@ -680,7 +685,16 @@ impl World {
                     .filter(|(_, piece, file)| *file == piece.description(&descriptions));
                 let holders = Vec::from_iter(fitting.map(|(server, piece, _)| (*server, *piece)));
                 if holders.iter().any(|(_, piece)| !piece.is_part()) {
+                    let left_out = Piece::PARTS.into_iter().filter(|&piece| {
+                        descriptions[piece.index()] == Description::default()
+                            && self.directory().layout.unsafe_recoveries.count > 0
+                            && self
+                                .decoder
+                                .given_up
+                                .contains(&(shard, PieceId { segment, piece }))
+                    });
                     stripes.push(Stripe {
+                        given_up: left_out.collect(),
                         parts: parts.map(Rc::clone),
                         holders,
                     });

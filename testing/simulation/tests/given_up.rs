@@ -265,21 +265,66 @@ fn an_heir_may_restart_lose_its_disk_or_be_lost_itself() {
         world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
         let lost = lose(&mut world, shard);
         world.inflict(Fault::UnsafeRecovery(lost));
-        world.run_for(Duration::from_secs(20));
-        let heir = world.directory().layout.heir_of(shard).unwrap();
-
-        match fate {
-            Some(disk) => world.inflict(Fault::Restart(heir, disk)),
-            None => {
-                world.inflict(Fault::CutPower(heir));
-                world.inflict(Fault::UnsafeRecovery(vec![heir]));
-            }
-        }
-
-        finish_commands(&mut world);
-        run_until_healthy(&mut world);
+        befall_the_heir(&mut world, shard, fate);
         assert_eq!(world.readable(vehicle), [0]);
     }
+}
+
+/// The shard may be on its way to the new server, which is then lost with the rest.
+#[test]
+fn so_it_may_amid_moves() {
+    let mut was_moving = false;
+    for (seed, fate) in (5..).zip([Some(OnDisk::Kept), Some(OnDisk::Empty), None]) {
+        for after_ms in [0, 1500, 4000] {
+            eprintln!("seed {seed}: {fate:?} after {after_ms} ms");
+            let mut world = running(seed, true);
+            let shard = ShardId(0);
+            let vehicle = vehicles_of(&world, shard)[0];
+            world.inflict(Fault::Add(SiteId(1)));
+            world.inflict(Fault::Add(SiteId(2)));
+            finish_commands(&mut world);
+            world.run_for(Duration::from_millis(after_ms));
+            world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
+            let layout = world.directory().layout.clone();
+            was_moving |= layout.placements().any(|(_, it)| it.holders.len() > 5);
+            let lost = Vec::from_iter(layout.shards[&shard].placement.holders.clone());
+            world.is_reading = false;
+            (lost.iter()).for_each(|&id| world.inflict(Fault::CutPower(id)));
+            recover_as_advised(&mut world, lost);
+            befall_the_heir(&mut world, shard, fate);
+            assert_eq!(world.readable(vehicle), [0]);
+        }
+    }
+    assert!(was_moving);
+}
+
+/// `unsafe-recover` may say to stop a server that was joining another shard, and to name that too.
+fn recover_as_advised(world: &mut World, mut lost: Vec<ServerId>) {
+    loop {
+        let layout = world.directory().layout.clone();
+        let named = lost.iter().copied().collect();
+        match directory::Abandonment::plan(layout, named, &world.replica_reports()) {
+            Err(LayoutError::AheadOfTheVoters(_, server)) => {
+                world.inflict(Fault::CutPower(server));
+                lost.push(server);
+            }
+            _ => return world.inflict(Fault::UnsafeRecovery(lost)),
+        }
+    }
+}
+
+fn befall_the_heir(world: &mut World, shard: ShardId, fate: Option<OnDisk>) {
+    world.run_for(Duration::from_secs(20));
+    let heir = world.directory().layout.heir_of(shard).unwrap();
+    match fate {
+        Some(disk) => world.inflict(Fault::Restart(heir, disk)),
+        None => {
+            world.inflict(Fault::CutPower(heir));
+            recover_as_advised(world, vec![heir]);
+        }
+    }
+    finish_commands(world);
+    run_until_healthy(world);
 }
 
 #[test]
@@ -492,6 +537,13 @@ fn the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself() {
 #[test]
 fn a_third_loss_amid_moves_does_not_hold_up_an_unsafe_recovery() {
     try_the_heir_after(|_| (), 1, Some(OnDisk::Empty));
+}
+
+#[test]
+fn the_control_groups_heir_may_meet_any_fate_amid_moves() {
+    try_the_heir_after(|_| (), 1, Some(OnDisk::Kept));
+    try_the_heir_after(|_| (), 1, None);
+    assert!((2..20).any(|seed| try_the_heir_after(|_| (), seed, Some(OnDisk::Empty))));
 }
 
 fn try_the_control_groups_heir(seed: u64, fate: Option<OnDisk>) -> bool {

@@ -236,13 +236,29 @@ fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
 /// They are away for so long that the planner has named stand-ins, which never get anything.
 #[test]
 fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
+    assert_eq!(
+        give_up_the_first_shard(directory::Spread::Nearest),
+        [0, 1, 2]
+    );
+}
+
+#[test]
+fn nor_does_it_under_the_default_spread() {
+    assert!(give_up_the_first_shard(directory::Spread::default()).contains(&0));
+}
+
+/// Returns the shards that had the same five servers, which are just those that are given up.
+fn give_up_the_first_shard(spread: directory::Spread) -> Vec<u64> {
     let shape = Shape {
-        spread: directory::Spread::Nearest,
+        spread,
         ..Shape::calm(10, 1, 4)
     };
     let mut world = World::new(1, shape);
     world.run_until_whole(TIMEOUT);
-    let lost = Vec::from_iter((1..=5).map(ServerId));
+    let mut doomed = world.directory().layout.shards.clone();
+    let first = doomed[&wire::ShardId(0)].placement.holders.clone();
+    doomed.retain(|_, it| it.placement.holders == first);
+    let lost = Vec::from_iter(first);
     lost.iter()
         .for_each(|&id| world.inflict(Fault::CutPower(id)));
     world.run_for(15 * TIMEOUT);
@@ -250,7 +266,7 @@ fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
     world.inflict(Fault::UnsafeRecovery(lost));
     finish_commands(&mut world);
     let given_up = &world.directory().layout.unsafe_recoveries.shards;
-    assert_eq!(Vec::from_iter(given_up.keys().map(|it| it.0)), [0, 1, 2]);
+    assert!(given_up.keys().eq(doomed.keys()));
     for rekey in [Fault::Rekey, Fault::FreshRekey] {
         world.inflict(rekey);
         finish_commands(&mut world);
@@ -265,6 +281,7 @@ fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
     let (vehicles, by_admin) = (vec![(session, key, "van".parse().unwrap())], false);
     world.command(Request::Register { vehicles, by_admin });
     finish_commands(&mut world);
+    Vec::from_iter(doomed.keys().map(|it| it.0))
 }
 
 /// The store is down at first, and the world objects to any erased report or revoked vehicle's ack.
