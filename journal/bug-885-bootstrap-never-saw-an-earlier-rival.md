@@ -8,6 +8,7 @@ It also saw no rival until that had a backup (bug 757), and `up` skipped it.
 A rival is now any group of this root that has run in the store, unless the root has noted there that it was replaced.
 `bootstrap` leaves a signed note before it looks, so of two at once at least one sees the other. If the operator goes on, or gives `restore --abandon-later-group`, the rival gets the note `restored`, and stops serving.
 
-Two restores from disks into different stores still have no witness in common.
+Two restores from disks into different stores have one witness in common: the authority's folder, where the first leaves a note. The second now refuses if none of its stores has the group that the note names.
+If each also has its own copy of that folder, the second reads nothing that the first can write, since the disks may be copies too. It then sees exactly what a first restore sees, so no rule can refuse it.
 
-The case is `histories/second_restore_is_bootstrapped_beside_the_first.py`.
+The cases are `histories/second_restore_is_bootstrapped_beside_the_first.py` and `histories/second_restore_goes_to_another_store.py`.

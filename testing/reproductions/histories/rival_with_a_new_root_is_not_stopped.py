@@ -1,5 +1,6 @@
 """Bug 1131. A group is restored twice. The first is bootstrapped and replaces its root, so the second cannot stop it. The second's
-`bootstrap --yes` must refuse, and its advice must work. With `abandon` the second is made later, by --abandon-later-group."""
+`bootstrap --yes` must refuse, and its advice must work. With `abandon` the second is made later, by --abandon-later-group.
+With `paused` no backup shows the new root."""
 
 import os
 import sys
@@ -14,8 +15,11 @@ old.lose_every_disk()
 first = Restored(old)
 second = None if "abandon" in sys.argv else Restored(old)
 first.found()
+if "paused" in sys.argv:
+    first.must("archive", "pause")
 first.must("root", "roll", f"{old.dir}/successor/root-1.key")
-first.await_backups()
+if "paused" not in sys.argv:
+    first.await_backups()
 second = second or Restored(old, "--abandon-later-group", "--despite-running", "--group", old.id)
 need(not second.said.returncode, second.said)
 for server in (servers := range(6, 11)):

@@ -133,6 +133,11 @@ pub enum ProbeStep {
         /// One that this server leads.
         shard: ShardId,
     },
+    /// Looks for the note that the group has been restored elsewhere.
+    FindRestore {
+        /// The number of a root that is about to take over. It is noted in the store first.
+        next_root: Option<u8>,
+    },
 }
 
 /// What a step of an [`ArchiveProbe`] found.
@@ -152,4 +157,7 @@ pub struct Probed {
     /// The paths of the objects whose earlier versions are awaited.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited: Vec<String>,
+    /// The restore's note, if one was looked for and found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<directory::Signed<directory::RestoredAs>>,
 }

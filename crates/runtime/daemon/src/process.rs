@@ -77,10 +77,8 @@ impl Process {
             DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
         log_data_dir(&data_dir);
         if data_dir.has_yet_to_begin().unwrap_or(data_dir.was_empty()) {
-            let folder = config
-                .founding_file
-                .with_file_name(config::FIRST_CHECKPOINTS_FOLDER);
-            let checkpoints = storage::restore::first_checkpoints(&folder);
+            let checkpoints =
+                storage::restore::first_checkpoints(&first_checkpoints_folder(&config));
             checkpoints
                 .and_then(|it| data_dir.begin_from(&it))
                 .map_err(OpenError::from)?;
@@ -131,6 +129,14 @@ impl Process {
         let access = Arc::new(access.with_redirects(server.redirects().clone()));
         self.api.follow(access.clone());
         access
+    }
+
+    /// Call once the group has begun. Returns the folder if it cannot be emptied, as when it is read-only to the service.
+    pub fn delete_first_checkpoints(&self) -> Option<String> {
+        let folder = first_checkpoints_folder(&self.config);
+        let failure = storage::restore::delete_first_checkpoints(&folder).err()?;
+        warn!(%failure, "the restore's checkpoints are no longer needed, and no erasure reaches them, so delete that folder");
+        Some(folder.display().to_string())
     }
 
     pub fn counters(&self) -> ProcessCounters {
@@ -198,6 +204,10 @@ impl Process {
 pub enum AfterOutage {
     Retry,
     Exit,
+}
+
+fn first_checkpoints_folder(config: &Config) -> std::path::PathBuf {
+    (config.founding_file).with_file_name(config::FIRST_CHECKPOINTS_FOLDER)
 }
 
 /// A disk that failed to mount, or a wrong path, looks just like a new server's. Only an operator can tell.

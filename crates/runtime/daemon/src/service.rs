@@ -52,6 +52,7 @@ pub struct Service<'p> {
     turn_ended_at: Duration,
     cpu_read_at: Duration,
     health: Option<Health>,
+    has_seen_the_group_begin: bool,
     stop_by: Option<Duration>,
     failure: Option<storage::Failure>,
 }
@@ -115,6 +116,7 @@ impl<'p> Service<'p> {
             turn_ended_at: Duration::ZERO,
             cpu_read_at: Duration::ZERO,
             health: None,
+            has_seen_the_group_begin: false,
             stop_by: None,
             failure: None,
         })
@@ -189,6 +191,10 @@ impl<'p> Service<'p> {
         self.carry_out(now);
         if takes_readings {
             self.note_health();
+            if !self.has_seen_the_group_begin && self.server.directory().version > 0 {
+                self.has_seen_the_group_begin = true;
+                self.process.delete_first_checkpoints();
+            }
         }
         Ok(due)
     }
@@ -261,6 +267,9 @@ impl<'p> Service<'p> {
                     is_wiped: self.storage.wipe_log() && status.listed_ms_ago.is_some(),
                     on_disk: status.on_disk,
                     directory_version: self.server.directory().version,
+                    undeleted: (self.has_seen_the_group_begin)
+                        .then(|| self.process.delete_first_checkpoints())
+                        .flatten(),
                 })
             }
             Call::Look(responder) => responder.answer(Snapshot {

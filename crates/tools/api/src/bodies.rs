@@ -299,6 +299,9 @@ pub struct WipedLog {
     pub on_disk: Vec<directory::LogId>,
     /// The latest that it has heard of.
     pub directory_version: u64,
+    /// The folder of a restore's first checkpoints, if it still has any and may not delete them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undeleted: Option<String>,
 }
 
 /// The body of a call to move every shard to a new key.

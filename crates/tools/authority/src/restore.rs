@@ -209,6 +209,12 @@ impl OldAuthority {
         files::write_public(&self.paths.restored_note(old), &format!("{new:016x}\n"))
     }
 
+    /// The last group that a restore from this folder has founded in the place of `old`.
+    pub fn restored_as(&self, old: u64) -> Option<u64> {
+        let note = fs::read_to_string(self.paths.restored_note(old)).ok()?;
+        u64::from_str_radix(note.trim(), 16).ok()
+    }
+
     fn copy(&self, paths: &Paths, files: &[fn(&Paths) -> PathBuf]) -> Result<(), Error> {
         for file in files {
             let (from, to) = (file(&self.paths), file(paths));

@@ -78,11 +78,12 @@ pub fn destroy(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
     let (reach, answers) = loop {
         let reach = Reach::of(group, session)?;
         let members = reach.directory.layout.servers();
-        let asked = members.filter(|(id, _)| reach.may_have_left(*id));
+        let asked = members.filter(|(id, _)| reach.may_have_left(*id) || reach.began_on(*id));
         let asked = asked.map(|(id, it)| (id, it.clone())).collect();
         let mut answers = group.at_each(&asked, Client::wipe_log);
         answers.retain(|id, answer| !answer.as_ref().is_ok_and(|it| reach.is_clean(*id, it)));
-        if !answers.values().any(Result::is_ok) || Instant::now() >= deadline {
+        let may_pass = answers.values().flatten().any(|it| it.undeleted.is_none());
+        if !may_pass || Instant::now() >= deadline {
             // A shard may have gone back to a former holder. Its leader has heard of that by now, and waits for that disk.
             purge(group, |server| server.purge(session))?;
             if Reach::of(group, session)?.placements() == reach.placements() {
@@ -149,6 +150,17 @@ impl Reach {
             || self.placements().into_values().any(has_moved)
     }
 
+    /// A group that is founded by a restore numbers its servers after the former group's.
+    fn is_restored(&self) -> bool {
+        !self.directory.layout.members.contains_key(&ServerId(1))
+    }
+
+    /// Whether a restore gave that server a first checkpoint with the session's mail.
+    fn began_on(&self, server: ServerId) -> bool {
+        let mut placements = self.placements().into_values();
+        self.is_restored() && placements.any(|it| it.initial_voters.contains(&server))
+    }
+
     fn is_clean(&self, server: ServerId, disk: &WipedLog) -> bool {
         let placements = self.placements();
         let is_unpurged = |log: &LogId| match placements.get(log) {
@@ -159,6 +171,7 @@ impl Reach {
             }
         };
         disk.is_wiped
+            && disk.undeleted.is_none()
             && disk.directory_version >= self.directory.version
             && !disk.on_disk.iter().any(is_unpurged)
     }
@@ -190,10 +203,9 @@ impl Reach {
     }
 
     fn about(&self, leftover: &Leftover) -> String {
-        // A group that is founded by a restore numbers its servers after the former group's.
-        let or_former = match self.directory.layout.members.contains_key(&ServerId(1)) {
-            true => "",
-            false => ", and the folder of any group that this one was restored from",
+        let or_former = match self.is_restored() {
+            false => "",
+            true => ", and the folder of any group that this one was restored from",
         };
         let delete = format!(
             "If it is the present store, even by another URL, delete nothing. Otherwise delete group-{:016x}/shard-*/ \
@@ -201,6 +213,10 @@ impl Reach {
             self.directory.group
         );
         let (step, which) = match leftover {
+            Leftover::Server(id) if !self.directory.layout.members.contains_key(id) => (
+                "Check its disk with `wrenfield inspect --left-behind`, and wipe it",
+                id.to_string(),
+            ),
             Leftover::Server(id) => ("Wipe its disk", id.to_string()),
             Leftover::Store(url) => (&*delete, format!("--store '{}'", url.escape_debug())),
             Leftover::EarlierStores => (&*delete, "--earlier-stores".into()),
@@ -211,6 +227,10 @@ impl Reach {
 
 fn about_member(id: ServerId, answer: &Result<WipedLog, api::Error>) -> String {
     let step = match answer {
+        Ok(WipedLog { undeleted: Some(folder), .. }) => format!(
+            "it may not delete {}, which has commands' results from before the restore. Delete that",
+            folder.escape_debug()
+        ),
         Ok(_) => "it has yet to wipe what has left it. Give it time, or what `wrenfield status` says it needs".into(),
         Err(api::Error::Unreachable { .. }) => "no answer. Start it".into(),
         Err(api::Error::Rejected { status: 404, .. }) => "its release cannot be asked to wipe its log. Upgrade it".into(),

@@ -148,6 +148,11 @@ impl Replayed {
             })
     }
 
+    /// As of the log's end.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
     /// Its last entry that a leader drafted.
     pub(super) fn last(&self) -> Milestone {
         self.entries.last().map_or(self.checkpointed, |it| it.at)

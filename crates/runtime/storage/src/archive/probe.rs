@@ -12,7 +12,7 @@ use types::{ArchiveProbe, ProbeStep, Probed};
 use wire::ShardId;
 
 use super::{Work, spawn, sweep};
-use crate::{lock, shared::Shared};
+use crate::{lock, restore::note, shared::Shared};
 
 const MARK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -136,6 +136,16 @@ fn carry_out(
         ProbeStep::Awaited { shard } => {
             let awaited = lock(&shared.archive.awaited_versions);
             probed.awaited = awaited.get(&shard).cloned().unwrap_or_default();
+        }
+        ProbeStep::FindRestore { next_root } => {
+            // A folder that is not mounted would take the note, and hide it once the store is back.
+            store.ping(group, MARK_TIMEOUT)?;
+            if let Some(number) = next_root {
+                store.put(&note::root_path(group, number), &[])?;
+            }
+            if let Some(directory) = shared.directory() {
+                probed.restored = note::read_signed(&store, group, &directory.roots())?;
+            }
         }
         ProbeStep::Mark => store.mark(group)?,
         ProbeStep::Compare { .. } | ProbeStep::Verify { .. } => {

@@ -428,6 +428,21 @@ pub fn first_checkpoints(folder: &Path) -> Result<Vec<(ShardId, Checkpoint)>, Fa
     Ok(found)
 }
 
+/// Deletes what [`save_first_checkpoint`] wrote. Those have commands' results, and no purge rewrites them. A disk that is
+/// wiped after the bootstrap copies its shards from its peers.
+pub fn delete_first_checkpoints(folder: &Path) -> Result<(), Failure> {
+    for file in list(folder)? {
+        let name = file.file_name().unwrap_or_default().to_string_lossy();
+        if name.parse().map(ShardId).is_ok()
+            && let Err(error) = crate::fs::remove_file(&file)
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(Failure::writing(&file)(error));
+        }
+    }
+    Ok(())
+}
+
 impl DataDir {
     /// Whether it is empty, or no log has saved a checkpoint in it.
     pub fn has_yet_to_begin(&self) -> Result<bool, Failure> {

@@ -30,14 +30,26 @@ pub fn leave<T: Note>(store: &Store, group: u64, note: &Signed<T>) -> Result<(),
 
 /// A note that the root has not signed counts for nothing.
 pub fn read<T: Note>(store: &Store, group: u64, roots: &Roots) -> Result<Option<T>, Error> {
+    Ok(read_signed(store, group, roots)?.map(|it| it.value))
+}
+
+pub(crate) fn read_signed<T: Note>(
+    store: &Store,
+    group: u64,
+    roots: &Roots,
+) -> Result<Option<Signed<T>>, Error> {
     let bytes = match store.read_whole(&T::path(group)) {
         Err(Error::Missing(_)) => return Ok(None),
         read => read?,
     };
     let note = postcard::from_bytes::<Signed<T>>(&bytes).ok();
     let signers = [roots.current(), roots.successor()];
-    let note = note.filter(|it| signers.iter().any(|root| it.is_from(group, root)));
-    Ok(note.map(|it| it.value))
+    Ok(note.filter(|it| signers.iter().any(|root| it.is_from(group, root))))
+}
+
+/// An empty object that a group leaves before that root takes over. A forged one can only make `bootstrap` refuse.
+pub fn root_path(group: u64, number: u8) -> String {
+    format!("group-{group:016x}/root-{number}")
 }
 
 /// Logs the group that has taken this one's place.

@@ -94,7 +94,7 @@ pub fn note_leaving(
     Ok(())
 }
 
-fn ask_any(
+pub(super) fn ask_any(
     group: &Group,
     layout: &Layout,
     region: &Region,

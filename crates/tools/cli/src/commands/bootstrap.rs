@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use api::{Client, InitialVoters, Refusal};
 use authority::{Authority, Bootstrap as Record, Paths};
 use directory::{SPARE_REPLICAS, ServerId};
@@ -145,7 +145,24 @@ pub(super) fn advance(
         );
     }
     authority.finish_bootstrap()?;
+    delete_first_checkpoints(authority.paths(), authority.directory().group)?;
     Ok(None)
+}
+
+/// Those that a restore left in the group's folder, if that is the folder of `group`, which has begun.
+pub(super) fn delete_first_checkpoints(paths: &Paths, group: u64) -> anyhow::Result<()> {
+    let founding = paths.read_founding_file().ok();
+    for founding in founding.iter().filter(|it| it.group == group) {
+        for &id in founding.layout.members.keys() {
+            let folder = paths
+                .server_folder(id)
+                .join(daemon::FIRST_CHECKPOINTS_FOLDER);
+            storage::restore::delete_first_checkpoints(&folder).context(
+                "the group has begun, but no erasure reaches servers/*/restored, so delete those",
+            )?;
+        }
+    }
+    Ok(())
 }
 
 /// A server that is too slow this time keeps its last answer. One that refuses the connection does not, and nobody

@@ -132,6 +132,8 @@ impl Erase {
                  See `wrenfield upgrade`, and then repeat this"
             );
         }
+        // An earlier release's bootstrap left them, and so does one from another copy of the folder.
+        super::bootstrap::delete_first_checkpoints(paths, directory.group)?;
         if self.now {
             destroy(&mut group, session)?;
             changes.confirm(&mut group, CHANGE, REPEAT)?;

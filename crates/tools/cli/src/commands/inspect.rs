@@ -7,6 +7,8 @@ use std::{
     path::PathBuf,
 };
 
+use anyhow::ensure;
+use authority::Paths;
 use directory::Piece;
 use serde_json::json;
 use storage::ShardOnDisk;
@@ -31,10 +33,32 @@ pub struct Inspect {
     // copies across disks. See journal/bug-285-the-audit-missed-copies-on-disks-that-lacked-another-flush.md.
     #[arg(long, requires = "json")]
     flushes: bool,
+    /// For a disk of the group that the one in --dir was restored from: list only what the restore did not take, and fail if
+    /// there is any
+    // It shows what would be lost with the disk. The gain was not measured. Off by default, since it needs a restored
+    // group's folder. Turn it on before you wipe an old disk. See journal/bug-1061-an-old-group-runs-on-without-its-store.md.
+    #[arg(long, conflicts_with = "json")]
+    left_behind: bool,
 }
 
 impl Inspect {
-    pub fn run(self) -> anyhow::Result<()> {
+    fn list_what_is_left_behind(&self, paths: &Paths) -> anyhow::Result<()> {
+        let lines = super::restore::left_behind_on(&self.data_dir, paths)?;
+        lines.iter().for_each(|it| println!("{it}"));
+        ensure!(
+            lines.is_empty(),
+            "the restored group lacks those, and this disk may have the last copy. Repeat each revocation, new key and \
+             erasure in the new group. To read the reports, give the old disks to `wrenfield restore --rehearse`, and query \
+             or export from that group"
+        );
+        println!("the restore took all that this disk has");
+        Ok(())
+    }
+
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        if self.left_behind {
+            return self.list_what_is_left_behind(paths);
+        }
         let disk = storage::inspect(&self.data_dir)?;
         for (shard, _) in disk
             .shards

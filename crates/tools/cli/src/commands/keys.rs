@@ -47,6 +47,8 @@ impl Rekey {
 
         let mut authority = Authority::open(paths.dir())?;
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
+        let seen = group.latest_directory()?;
+        archiving::check_is_not_replaced(&group, &seen, &authority.roots(), None)?;
         archiving::ask_if_gone_back(&mut group, &self.consent)?;
         let series = rekey_fresh(&mut authority, &mut group, Statements::default())?;
         println!(

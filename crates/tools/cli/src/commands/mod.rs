@@ -160,7 +160,7 @@ impl Command {
             Self::Remove(command) => command.run(paths),
             Self::Upgrade(command) => command.run(paths),
             Self::UnsafeRecovery(command) => command.run(paths),
-            Self::Inspect(command) => command.run(),
+            Self::Inspect(command) => command.run(paths),
         }?;
         Ok(ExitCode::SUCCESS)
     }

@@ -100,6 +100,7 @@ impl Recover {
         let mut group = self.target.connect(paths)?.refusing_servers(ended);
         // This takes seconds, so it comes before the answers that must be fresh.
         let roll = RollCall::take(&authority, &mut group, &wishes)?;
+        crate::archiving::check_is_not_replaced(&group, roll.latest(), &authority.roots(), None)?;
         let looked_under = roll.latest().archive.clone();
         let may_be_awaited = self.look_for_waits(&group, &roll)?;
 

@@ -399,6 +399,8 @@ impl Retire {
             ))?;
         }
 
+        let latest = group.latest_directory()?;
+        crate::archiving::check_is_not_replaced(&group, &latest, &authority.roots(), None)?;
         crate::archiving::ask_if_gone_back(&mut group, &self.consent)?;
 
         // Of two lists that have a vehicle, the one that has counted more replacements has its key.

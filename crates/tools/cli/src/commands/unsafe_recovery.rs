@@ -70,6 +70,7 @@ impl UnsafeRecovery {
         let survey = Survey::take(&authority, &mut group)?;
         survey::agree(&survey, &mut authority, &mut group)?;
         let directory = settled_directory(&mut group)?;
+        crate::archiving::check_is_not_replaced(&group, &directory, &authority.roots(), None)?;
         let mut layout = directory.layout.clone();
         // It is about to be signed again, and a stolen server could have added to it.
         ensure!(

@@ -1,13 +1,19 @@
 //! Before a restored group is bootstrapped, makes sure that it will be the only one to serve the fleet.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail};
 use archive::Store;
 use authority::{Authority, Bootstrap, OldAuthority, Paths};
-use directory::{Archive, Bootstrapped};
+use directory::{Archive, Bootstrapped, Directory};
 use storage::restore::note::{self, Note};
+use wire::KeyId;
 
 use super::{later::rivals_in, stores::Source};
 use crate::{consent::Consent, text};
+
+/// Other groups that have run in a store, each with its latest key that the store shows.
+type Rivals = BTreeMap<u64, KeyId>;
 
 /// A copy of the folder from before the bootstrap has no record of it. A restored group is founded with its stores, and
 /// would write over what it left there in its first life.
@@ -26,12 +32,14 @@ pub fn claim_the_stores(
         }
         return Err(refusal);
     }
-    for (Source { url, store, .. }, rivals) in claimed {
-        for rival in rivals {
+    for (source @ Source { url, store, .. }, rivals) in &claimed {
+        for &rival in rivals.keys() {
             let replaced = OldAuthority::open(paths.dir())?.sign_restore(rival, ours);
-            note::leave(&store, rival, &replaced)
+            note::leave(store, rival, &replaced)
                 .with_context(|| format!("cannot write to {url}; run this again"))?;
         }
+        // A roll writes before it looks too, so either it has seen that note, or this sees the roll.
+        check_can_stop(rivals, source, authority.directory())?;
     }
     Ok(())
 }
@@ -42,7 +50,7 @@ fn claim_each(
     authority: &Authority,
     paths: &Paths,
     consent: &Consent,
-    claimed: &mut Vec<(Source, Vec<u64>)>,
+    claimed: &mut Vec<(Source, Rivals)>,
 ) -> anyhow::Result<()> {
     let ours = authority.directory();
     let claim = authority.sign(Bootstrapped {
@@ -64,18 +72,12 @@ fn claim_each(
                 credentials: None,
             };
             let rivals = rivals_in(&source, paths.dir(), ours)?;
-            claimed.push((source, rivals.keys().copied().collect()));
+            claimed.push((source, rivals.clone()));
             anyhow::Ok(Some(rivals))
         };
         let found = look();
-        // A group heeds no note from a root that it has replaced, since a thief may have that key.
-        let mut rivals = found.iter().flatten().flatten();
-        if let Some((id, _)) = rivals.find(|it| it.1.root_number() > ours.signed.root_number()) {
-            bail!(
-                "{url} shows that group {id:016x} has run, and has replaced its root, so this folder's key cannot stop it \
-                 from serving. Nothing was bootstrapped. Keep that group, or restore it if it is lost. To abandon it, stop \
-                 its servers for good, move group-{id:016x}/ out of the store, and run this again"
-            );
+        if let (Ok(Some(rivals)), Some((source, _))) = (&found, claimed.last()) {
+            check_can_stop(rivals, source, ours)?;
         }
         match found {
             Ok(Some(rivals)) if rivals.is_empty() => {}
@@ -92,6 +94,31 @@ fn claim_each(
                 "{url} cannot be asked from here whether this group has run before: {error:#}. If it has, this would lose \
                  its reports and undo its revocations."
             ))?,
+        }
+    }
+    Ok(())
+}
+
+/// A group heeds no note from a root that it has replaced, since a thief may have that key.
+fn check_can_stop(
+    rivals: &Rivals,
+    Source { url, store, .. }: &Source,
+    ours: &Directory,
+) -> anyhow::Result<()> {
+    let our_root = ours.signed.root_number();
+    for (&id, key) in rivals {
+        let is_rolling = match store.read_whole(&note::root_path(id, our_root.saturating_add(1))) {
+            Err(archive::Error::Missing(_)) => false,
+            read => read
+                .map(|_| true)
+                .with_context(|| format!("cannot read {url}; run this again"))?,
+        };
+        if is_rolling || key.root_number() > our_root {
+            bail!(
+                "{url} shows that group {id:016x} has run, and has replaced its root, so this folder's key cannot stop it \
+                 from serving. Nothing was bootstrapped. Keep that group, or restore it if it is lost. To abandon it, stop \
+                 its servers for good, move group-{id:016x}/ out of the store, and run this again"
+            );
         }
     }
     Ok(())

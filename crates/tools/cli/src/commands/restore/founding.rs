@@ -49,6 +49,11 @@ pub(super) fn run(
     let mut survey = Survey::take(args, (&old, old_dir), from, to)?;
     let (record, stores) = (survey.record.clone(), survey.stores.clone());
     let old_id = record.id;
+    let check_none_is_elsewhere = || {
+        let ids = (old_id, unfinished_group_id(paths));
+        super::later::check_none_is_elsewhere(args, &old, ids, stores.values().copied())
+    };
+    check_none_is_elsewhere()?;
 
     let last_server = record.layout.members.keys().chain(&record.layout.removed);
     let plan = args.plan.as_deref().map(Plan::load).transpose()?;
@@ -184,6 +189,7 @@ pub(super) fn run(
         }
     }
     write_servers(paths, &draft, &shards, &stores)?;
+    super::taken::record(paths, &survey, &shards)?;
     if paths.authority().exists() {
         fs::remove_dir_all(paths.authority()).context("cannot clear what an earlier run left")?;
     }
@@ -197,6 +203,7 @@ pub(super) fn run(
             left.with_context(|| format!("cannot write to {url}; run this again"))?;
         }
         watch.map_or(Ok(()), |it| it.end())?;
+        check_none_is_elsewhere()?;
         old.found(paths, draft)?;
         if let Err(error) = old.note_restore(old_id, new_id) {
             eprintln!(
@@ -359,12 +366,14 @@ fn table(shards: &BTreeMap<ShardId, RestoredShard>) -> String {
     )
 }
 
+fn unfinished_group_id(paths: &Paths) -> Option<u64> {
+    let id = fs::read_to_string(paths.dir().join(UNFINISHED_FILE));
+    id.ok()?.parse().ok()
+}
+
 fn new_group_id(paths: &Paths, fresh: u64) -> anyhow::Result<u64> {
     let file = paths.dir().join(UNFINISHED_FILE);
-    if let Some(earlier) = fs::read_to_string(&file)
-        .ok()
-        .and_then(|it| it.parse().ok())
-    {
+    if let Some(earlier) = unfinished_group_id(paths) {
         return Ok(earlier);
     }
     fs::create_dir_all(paths.dir())

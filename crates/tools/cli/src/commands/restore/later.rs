@@ -53,6 +53,28 @@ pub(super) fn check<'a>(
     Ok(stored)
 }
 
+/// A group that was restored into other stores leaves no trace in ours, so nothing shows whether it has run. `ours` is the
+/// group that an interrupted run of this very restore may have noted.
+pub(super) fn check_none_is_elsewhere<'a>(
+    args: &Restore,
+    old: &OldAuthority,
+    (old_id, ours): (u64, Option<u64>),
+    mut stores: impl Iterator<Item = &'a Source>,
+) -> anyhow::Result<()> {
+    let Some(other) = old.restored_as(old_id).filter(|it| Some(*it) != ours) else {
+        return Ok(());
+    };
+    let has_it =
+        |it: &Source| storage::backups::groups(&it.store).is_ok_and(|all| all.contains(&other));
+    ensure!(
+        args.abandon_later_group || args.rehearse || stores.any(has_it),
+        "group {old_id:016x} has been restored already, as group {other:016x}, which none of these stores has. Nothing was \
+         restored. If that has run and is lost too, restore it instead. Otherwise stop any of its servers for good, since \
+         nothing here can, and give --abandon-later-group"
+    );
+    Ok(())
+}
+
 /// The groups of this root that have a backup in a store, or have been bootstrapped there, each with its key.
 fn groups_run_in(root: &OldAuthority, source: &Source) -> anyhow::Result<BTreeMap<u64, KeyId>> {
     let mut groups = BTreeMap::new();

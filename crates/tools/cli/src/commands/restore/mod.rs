@@ -14,6 +14,7 @@ mod running;
 mod stores;
 mod survey;
 mod tags;
+mod taken;
 
 use std::{
     collections::BTreeMap,
@@ -30,8 +31,8 @@ use authority::Paths;
 use directory::Region;
 use wire::ShardId;
 
-pub(super) use self::claim::claim_the_stores;
 use self::stores::Source;
+pub(super) use self::{claim::claim_the_stores, taken::left_behind_on};
 use crate::{archiving::Risks, consent::Consent};
 
 /// Each waits on the store, which does the work.

@@ -56,6 +56,10 @@ pub(super) fn print(
              since no retention or erasure reaches those."
         );
     }
+    println!(
+        "Before you wipe an old disk, run `wrenfield --dir {dir} inspect --left-behind DATA_DIR`. It names any reports, \
+         revocations and erasures there that the new group lacks, as when old servers have run on."
+    );
     let since = humantime::format_rfc3339_millis(UNIX_EPOCH + restored_at.since(WallTime(0)));
     println!(
         "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \

@@ -1,0 +1,45 @@
+//! Keeps the root key from signing a new handshake key for a group that a restored one has replaced.
+//!
+//! Vehicles trust whichever key was signed last. A copy of the authority's folder from before the restore cannot know of
+//! it, but the store has its note.
+
+use anyhow::bail;
+use api::{ArchiveProbe, ProbeStep, PublicDirectory};
+use directory::{Archive, RestoredAs, Roots};
+use storage::restore::note::Note;
+
+use super::ownership::ask_any;
+use crate::group::Group;
+
+/// A store that cannot be asked must not hold up a cure. `next_root` is the number of the root that is about to take over,
+/// if one is. The store is told of that first, since no note by the present root will stop the group afterwards.
+pub fn check_is_not_replaced(
+    group: &Group,
+    seen: &PublicDirectory,
+    roots: &Roots,
+    next_root: Option<u8>,
+) -> anyhow::Result<()> {
+    for (region, url) in seen.archive.iter().flat_map(Archive::stores) {
+        let probe = ArchiveProbe {
+            url: url.clone(),
+            token: 0,
+            step: ProbeStep::FindRestore { next_root },
+        };
+        let probed = ask_any(group, &seen.layout, &region, &probe).unwrap_or_default();
+        if let Some(note) = probed.restored
+            && [roots.current(), roots.successor()]
+                .iter()
+                .any(|root| note.is_from(seen.group, root))
+        {
+            bail!(
+                "{} shows that this group was restored as group {:016x}, whose vehicles a new key would draw back. This \
+                 group was not changed. Give the new one's folder as --dir. If that restore was abandoned, or was a thief's, delete {} \
+                 from the store",
+                url.escape_debug(),
+                note.value.group,
+                RestoredAs::path(seen.group)
+            );
+        }
+    }
+    Ok(())
+}
