@@ -1,10 +1,11 @@
 # Bug 1122: `erase --now` passes over the versions that a purge by 0.1.0 left
 
-Status: open. Found by a tester of upgrades.
+Status: fixed. Found by a tester of upgrades.
 
 0.1.0 purges a vehicle from a bucket with versioning. After the upgrade, `erase --now` is repeated with a key that may delete versions. It exits 0, and an earlier version still has the reports.
 
-By reading, 0.1.0 marks the purge done without looking at versions, and both `storage/src/archive/earlier_versions.rs` and `cli/src/purging.rs` see to them only while a purge is under way.
-`erase --now` could list them even if the purge is done. No fix has been tried.
+0.1.0 marked the purge finished without looking at versions, and later releases see to them only while a purge is under way.
+A shard now reopens its finished purges when it reaches group version 3, as after a move of the archive. Until then `erase` says to repeat it after finalising.
+Nothing is written again, but old erasures show as outstanding until one sweep has confirmed them.
 
-The open case is `testing/reproductions/released/versions_outlast_an_old_purge.py`.
+The case is `released/versions_outlast_an_old_purge.py`.

@@ -594,6 +594,8 @@ paths:
                   oneOf:
                     - { enum: [write, delete, destroy, mark, claim, leave] }
                     - { type: object, properties: { awaited: { type: object, properties: { shard: { type: integer } } } } }
+                    - { type: object, properties: { recall: { type: object, properties: { shard: { type: integer } } } } }
+                    - { type: object, properties: { find_restore: { type: object, properties: { next_root: { type: [integer, "null"] } } } } }
                     - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer } } } } }
                     - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
@@ -602,7 +604,7 @@ paths:
           description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
+              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:
@@ -908,6 +910,7 @@ paths:
                 type: object
                 required: [is_wiped, on_disk, directory_version]
                 properties:
+                  undeleted: { type: string, description: "The folder of a restore's first checkpoints, if it still has any and may not delete them." }
                   is_wiped: { type: boolean, description: It has no bytes of any shard but those in `on_disk`. }
                   on_disk: { type: array, description: "The logs that it holds, or has yet to delete." }
                   directory_version: { type: integer, description: The latest that it has heard of. }

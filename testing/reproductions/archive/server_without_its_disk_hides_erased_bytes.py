@@ -22,6 +22,10 @@ g.start(5)
 say(g, "status", "--wait", "--timeout", "30s")
 done = say(g, "erase", "van", "--now", "--yes", timeout=60)
 left = [it.name for it in Path(disk).rglob("*") if it.is_file() and secret[0].encode() in it.read_bytes()]
+if done.returncode:
+    assert "a former disk of server 5" in done.stderr, done
+    g.must("declare-wiped", 5)
+    g.must("erase", "van", "--now", "--yes", timeout=120)
 verdict(
     not done.returncode and left,
     f"`erase --now` exited {done.returncode}, and the disk has the report in {left}",

@@ -1,19 +1,22 @@
 //! The places that have had reports, and that no purge can reach. Only an operator can say that one has been wiped.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Directory, GroupVersion, ServerId};
+use crate::{Archive, Directory, GroupVersion, ServerId, since_v3};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Leftover {
-    /// The disk of a removed server.
+    /// Every disk of a removed server, or those that a member no longer runs on.
     Server(ServerId),
     /// The URL of a store that the group has left.
     Store(String),
-    /// Any store that it left on group version 1, which keeps no list of them.
+    /// Any store that it left on group version 1, which keeps no list of them, or before a restore from sources with none.
     EarlierStores,
 }
 
@@ -22,7 +25,18 @@ impl fmt::Display for Leftover {
         match self {
             Self::Server(id) => write!(f, "removed server {id}"),
             Self::Store(url) => write!(f, "the former store {}", url.escape_debug()),
-            Self::EarlierStores => f.write_str("any store that was left on group version 1"),
+            Self::EarlierStores => f.write_str("any store that was left under an earlier release"),
+        }
+    }
+}
+
+impl Leftover {
+    pub fn describe(&self, mut members: impl Iterator<Item = ServerId>) -> String {
+        match self {
+            Self::Server(id) if members.any(|it| it == *id) => {
+                format!("a former disk of server {id}")
+            }
+            _ => self.to_string(),
         }
     }
 }
@@ -33,19 +47,59 @@ pub struct LeftoverRecord {
     pub left_stores: BTreeSet<String>,
     wiped_servers: BTreeSet<ServerId>,
     are_earlier_stores_wiped: bool,
+    /// The group that this was restored from may have left stores that are not listed.
+    #[serde(
+        default,
+        with = "since_v3",
+        skip_serializing_if = "since_v3::is_left_out"
+    )]
+    pub inherits_earlier_stores: bool,
+    /// The data directory that each member last ran on.
+    #[serde(
+        default,
+        with = "since_v3",
+        skip_serializing_if = "since_v3::is_left_out"
+    )]
+    pub disks: BTreeMap<ServerId, u32>,
+    /// The members that have run on another. That may have been wiped, or may only have failed to mount.
+    #[serde(
+        default,
+        with = "since_v3",
+        skip_serializing_if = "since_v3::is_left_out"
+    )]
+    changed_disks: BTreeSet<ServerId>,
 }
 
 impl Directory {
     /// Those that nobody has declared wiped.
     pub fn leftovers(&self) -> BTreeSet<Leftover> {
         let record = &self.leftover_record;
-        let servers = self.layout.removed.difference(&record.wiped_servers);
-        let has_been_on_v1 = self.founded_on() == GroupVersion::V1;
-        let has_earlier_stores = has_been_on_v1 && !record.are_earlier_stores_wiped;
+        let servers = self
+            .layout
+            .removed
+            .difference(&record.wiped_servers)
+            .chain(&record.changed_disks);
         (servers.copied().map(Leftover::Server))
             .chain(record.left_stores.iter().cloned().map(Leftover::Store))
-            .chain(has_earlier_stores.then_some(Leftover::EarlierStores))
+            .chain(self.has_earlier_stores().then_some(Leftover::EarlierStores))
             .collect()
+    }
+
+    pub fn has_earlier_stores(&self) -> bool {
+        let record = &self.leftover_record;
+        (self.founded_on() == GroupVersion::V1 || record.inherits_earlier_stores)
+            && !record.are_earlier_stores_wiped
+    }
+
+    /// `disk` tells one data directory from another, and is 0 if it is unknown.
+    pub fn note_disk(&mut self, server: ServerId, disk: u32) {
+        if disk != 0
+            && self.group_version() >= GroupVersion::V3
+            && self.layout.has_server(server)
+            && (self.leftover_record.disks.insert(server, disk)).is_some_and(|last| last != disk)
+        {
+            self.leftover_record.changed_disks.insert(server);
+        }
     }
 
     /// It needs group version 2. Nothing can be declared in advance.
@@ -55,7 +109,13 @@ impl Directory {
         }
         let record = &mut self.leftover_record;
         match leftover {
-            Leftover::Server(id) => _ = record.wiped_servers.insert(*id),
+            Leftover::Server(id) => {
+                record.changed_disks.remove(id);
+                if self.layout.removed.contains(id) {
+                    record.disks.remove(id);
+                    record.wiped_servers.insert(*id);
+                }
+            }
             Leftover::Store(url) => _ = record.left_stores.remove(url),
             Leftover::EarlierStores => record.are_earlier_stores_wiped = true,
         }

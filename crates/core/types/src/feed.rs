@@ -217,6 +217,12 @@ pub struct Flagged {
 }
 
 impl Flagged {
+    /// The most alarms that a shard lists: twice the sessions of a shard of the full fleet, in about 250 KB of each
+    /// checkpoint. One more flags every session.
+    pub const MAX_LISTED: usize = 8192;
+    /// A page from this position has no reports, and names every session that has an alarm.
+    pub const LISTED_AT: GroupTime = GroupTime(u64::MAX);
+
     /// As [`FeedPage::flagged`] has it.
     pub fn if_any(self) -> Option<Box<Self>> {
         (self != Self::default()).then(|| Box::new(self))

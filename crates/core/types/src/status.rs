@@ -98,6 +98,9 @@ pub struct ServerStatus {
     pub uptime_ms: u64,
     /// Its disk then had no replicas.
     pub began_empty: bool,
+    /// Tells its data directory from any other that it has had. It is 0 if that is unknown.
+    #[serde(default, with = "directory::since_v3::hint")]
+    pub disk_id: u32,
     /// It gives out no reports until it is sure who has been revoked.
     pub serves_queries: bool,
     /// How far the history on its disk has been checked.

@@ -133,6 +133,11 @@ pub enum ProbeStep {
         /// One that this server leads.
         shard: ShardId,
     },
+    /// Reads the records of credentials in a shard's backup.
+    Recall {
+        /// Any that uses that store.
+        shard: ShardId,
+    },
     /// Looks for the note that the group has been restored elsewhere.
     FindRestore {
         /// The number of a root that is about to take over. It is noted in the store first.
@@ -157,6 +162,9 @@ pub struct Probed {
     /// The paths of the objects whose earlier versions are awaited.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited: Vec<String>,
+    /// Those that were recalled, if they are the present root's, and this server lacks any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<directory::CredentialList>,
     /// The restore's note, if one was looked for and found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<directory::Signed<directory::RestoredAs>>,

@@ -170,6 +170,7 @@ impl Storage {
             )?,
             is_a_copy: disk::origin::is_a_copy(data_dir.path(), give_up)?,
             was_empty: data_dir.is_unused(),
+            disk_id: disk::origin::disk_id(data_dir.path())?,
             ..Saved::default()
         };
         if saved.is_a_copy {

@@ -261,7 +261,18 @@ impl Move {
     /// The note that the group has left, as a server reads it. Whoever can forge one could as well have deleted a true
     /// one, and must not stop the group.
     pub(crate) fn farewell(store: &Store, directory: &Directory) -> Result<Option<Self>, Error> {
-        match Self::read(store, End::Left, directory.group, &directory.roots()) {
+        Self::genuine(store, End::Left, directory)
+    }
+
+    /// Of a farewell: whether the group has since come back to the store, or begun another history.
+    pub(crate) fn is_undone(&self, store: &Store, directory: &Directory) -> Result<bool, Error> {
+        let arrival = Self::genuine(store, End::Arrived, directory)?;
+        Ok(self.at.0 < directory.signed.history_rank()
+            || arrival.is_some_and(|it| it.at >= self.at))
+    }
+
+    fn genuine(store: &Store, end: End, directory: &Directory) -> Result<Option<Self>, Error> {
+        match Self::read(store, end, directory.group, &directory.roots()) {
             Err(Error::Invalid(_)) => Ok(None),
             note => note,
         }
@@ -270,7 +281,12 @@ impl Move {
     /// Whether the group may have left since `directory` was its latest.
     pub fn is_news_to(&self, directory: &Directory) -> bool {
         let epoch = directory.archive.as_ref().map_or(0, |it| it.epoch);
-        self.at >= (directory.signed.history_rank(), epoch)
+        self.is_since(directory.signed.history_rank(), epoch)
+    }
+
+    /// Whether the group may have left since the archive's settings were at that epoch.
+    pub fn is_since(&self, history: HistoryRank, epoch: u64) -> bool {
+        self.at >= (history, epoch)
     }
 
     pub fn is_before(&self, backup: &Backup) -> bool {

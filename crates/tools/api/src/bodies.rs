@@ -228,6 +228,9 @@ pub struct PublicDirectory {
     /// The places that no purge reaches, and that nobody has declared wiped.
     #[serde(default)]
     pub leftovers: std::collections::BTreeSet<directory::Leftover>,
+    /// The `disk_id` that each member last ran on, as far as `leftovers` knows.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub disks: std::collections::BTreeMap<directory::ServerId, u32>,
     /// The root's limits on `archive` and `retention`. There are none until an upgrade from group version 1 is finalised.
     #[serde(default)]
     pub mandate: Option<directory::Mandate>,
@@ -261,6 +264,7 @@ impl From<&Directory> for PublicDirectory {
             archive: directory.archive.clone(),
             redundancy: directory.redundancy.scheme,
             leftovers: directory.leftovers(),
+            disks: directory.leftover_record.disks.clone(),
             mandate: directory.mandate().cloned(),
         }
     }

@@ -176,7 +176,7 @@ impl Reach {
             && !disk.on_disk.iter().any(is_unpurged)
     }
 
-    fn leftovers(&self, group: &mut Group) -> anyhow::Result<Vec<&Leftover>> {
+    fn leftovers(&self, group: &mut Group) -> anyhow::Result<BTreeSet<Leftover>> {
         let (placements, status) = (self.placements(), group.ask(Client::status)?);
         let never_had_a_store = |log: &LogId| {
             let mut seen = status
@@ -186,7 +186,7 @@ impl Reach {
                 .flat_map(|it| &it.1);
             seen.any(|it| it.is_leading() && it.archive.epoch == 0)
         };
-        let may_have_reports = |leftover: &&Leftover| match leftover {
+        let may_have_reports = |leftover: &Leftover| match leftover {
             Leftover::Server(id) => {
                 self.may_have_left(*id) || placements.values().any(|it| it.holders.contains(id))
             }
@@ -194,12 +194,18 @@ impl Reach {
                 self.directory.has_lost_a_history() || !placements.keys().all(never_had_a_store)
             }
         };
-        Ok(self
-            .directory
-            .leftovers
-            .iter()
-            .filter(may_have_reports)
-            .collect())
+        // The control group may have yet to record that.
+        let has_changed_disks = status.servers.iter().filter(|(id, it)| {
+            it.disk_id != 0
+                && self
+                    .directory
+                    .disks
+                    .get(id)
+                    .is_some_and(|last| *last != it.disk_id)
+        });
+        let unrecorded = has_changed_disks.map(|(id, _)| Leftover::Server(*id));
+        let all = self.directory.leftovers.iter().cloned().chain(unrecorded);
+        Ok(all.filter(may_have_reports).collect())
     }
 
     fn about(&self, leftover: &Leftover) -> String {
@@ -217,10 +223,15 @@ impl Reach {
                 "Check its disk with `wrenfield inspect --left-behind`, and wipe it",
                 id.to_string(),
             ),
+            Leftover::Server(id) if !self.directory.layout.removed.contains(id) => (
+                "It has changed data directories, as when a disk is replaced or fails to mount. Wipe any that it does not use now",
+                id.to_string(),
+            ),
             Leftover::Server(id) => ("Wipe its disk", id.to_string()),
             Leftover::Store(url) => (&*delete, format!("--store '{}'", url.escape_debug())),
             Leftover::EarlierStores => (&*delete, "--earlier-stores".into()),
         };
+        let leftover = leftover.describe(self.directory.layout.servers().map(|it| it.0));
         format!("{leftover}. {step}. Then run `wrenfield declare-wiped {which}`")
     }
 }

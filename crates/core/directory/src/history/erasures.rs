@@ -280,7 +280,14 @@ impl Manifest {
 
     /// Call before the shard moves to `store`. It may have been there before, and left objects that have missed a purge.
     pub fn purge_again_in(&mut self, store: u64) {
-        if self.archive_epoch > 0 && self.store != Some(store) {
+        if self.store != Some(store) {
+            self.purge_the_store_again();
+        }
+    }
+
+    /// No purge counts as finished until a sweep has confirmed it again. Nothing is written again.
+    pub fn purge_the_store_again(&mut self) {
+        if self.archive_epoch > 0 {
             self.erasures.reopen();
         }
     }

@@ -76,6 +76,8 @@ pub(crate) struct DiskState {
     pub is_a_copy: bool,
     /// It had nothing on it at the start.
     pub began_empty: bool,
+    /// As in [`Saved::disk_id`](crate::Saved::disk_id).
+    pub id: u32,
 }
 
 impl DiskState {

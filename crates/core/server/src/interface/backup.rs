@@ -67,6 +67,8 @@ pub struct GroupRecord {
     pub left_stores: BTreeSet<String>,
     #[serde(with = "directory::since_v3")]
     pub clock_steps: directory::ClockSteps,
+    #[serde(with = "directory::since_v3")]
+    pub lists_every_left_store: bool,
 }
 
 impl Backup {
@@ -155,6 +157,8 @@ impl GroupRecord {
                 true => directory.leftover_record.left_stores.clone(),
                 false => BTreeSet::new(),
             },
+            lists_every_left_store: directory.group_version() >= GroupVersion::V3
+                && !directory.has_earlier_stores(),
         }
     }
 }

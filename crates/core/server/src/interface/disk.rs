@@ -25,6 +25,8 @@ pub struct Saved {
     pub is_a_copy: bool,
     /// It had nothing, though it may since have been given a restored group's first checkpoints.
     pub was_empty: bool,
+    /// Tells this data directory from any other that the server has had. It is 0 if that is unknown.
+    pub disk_id: u32,
     pub provenance: Provenance,
 }
 

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Backup, GroupRecord, Rank,
-    shard::state::{Stage, State, restore::Restored},
+    shard::state::{Stage, State, endings::Witness, restore::Restored},
 };
 
 /// What the disks have of one shard.
@@ -154,20 +154,33 @@ fn merge_one(
             &*it.group,
             &it.checkpoint,
             it.ended_nothing_after,
+            Witness::Fork,
         )
     });
     // Only a backup is tagged, so no disk may undo what that has ended.
     let outdone = stored.iter().filter(|_| chosen.is_some());
-    let outdone =
-        outdone.map(|(state, it)| (state, &it.group, &it.checkpoint, GroupTime(u64::MAX)));
-    for (theirs, group, sessions, ended_nothing_after) in others.chain(outdone) {
+    // A shard that owes its endings has changed no key and has not split, so it takes them as it was about to.
+    let witness = match state.ledger.owes_endings() && state.stage.children().is_none() {
+        true => Witness::Backup,
+        false => Witness::Fork,
+    };
+    let outdone = outdone.map(|(state, it)| {
+        (
+            state,
+            &it.group,
+            &it.checkpoint,
+            GroupTime(u64::MAX),
+            witness,
+        )
+    });
+    for (theirs, group, sessions, ended_nothing_after, witness) in outdone.chain(others) {
         if stretch(theirs, group) < repeated_before {
             continue;
         }
         let forked_at = parting(theirs, &state).filter(|it| *it <= theirs.time);
         // Most forks are only a few entries that were never committed. The base may since have ended an older revocation.
         if ended_nothing_after >= forked_at.unwrap_or(GroupTime(u64::MAX)) {
-            ended.extend(restored.take_endings_of(theirs, sessions));
+            ended.extend(restored.take_endings_of(theirs, sessions, witness));
         }
         forked_at.inspect(|at| restored.lose_the_dates_at(theirs, *at..after(theirs.time)));
     }

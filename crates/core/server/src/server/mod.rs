@@ -121,7 +121,7 @@ impl Server {
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_rng(&mut entropy);
         let mut cx = Context::new(me, rng.random(), replace_after, gossip, now);
-        cx.disk.is_a_copy = saved.is_a_copy;
+        (cx.disk.is_a_copy, cx.disk.id) = (saved.is_a_copy, saved.disk_id);
         cx.disk.began_empty = saved.was_empty || saved.replicas.is_empty();
         let mut server = Self {
             ingress: Ingress::new(&cx, entropy),

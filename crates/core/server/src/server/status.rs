@@ -92,6 +92,7 @@ impl Server {
             run: self.cx.run,
             uptime_ms: (self.cx.now - self.health_monitor.started).as_millis() as u64,
             began_empty: self.cx.disk.began_empty,
+            disk_id: self.cx.disk.id,
             serves_queries: self.cx.gossip.may_serve_data(),
             scrub: self.cx.disk.scrubbed.at(self.cx.now),
             listed_ms_ago: self

@@ -240,4 +240,7 @@ fn is_restored_alike(a: &Directory, b: &Directory) -> bool {
         && a.layout.members.keys().eq(b.layout.members.keys())
         && (&a.layout.sites, a.layout.spread) == (&b.layout.sites, b.layout.spread)
         && a.layout.removed == b.layout.removed
+        && (a.group_version(), a.has_earlier_stores())
+            == (b.group_version(), b.has_earlier_stores())
+        && a.leftover_record.left_stores == b.leftover_record.left_stores
 }

@@ -1,11 +1,14 @@
 //! The flags of a page from the feed of a shard that has split. Its reports stay with it, but alarms are raised and
 //! cleared in its open descendants, so those are asked.
+//!
+//! A page names only its own sessions' alarms. So a limited reader's count takes a further question, even in an open shard.
 
 use std::collections::BTreeSet;
 
-use api::{Cursor, GroupTime};
+use api::Cursor;
 use directory::{LogId, Phase};
-use server::{FeedPage, Query, Summary};
+use server::{FeedPage, Flagged, Query, Summary};
+use wire::ShardId;
 
 use super::{
     caller::Caller,
@@ -17,6 +20,13 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
     let directory = caller.directory()?;
     let (layout, shard) = (&directory.layout, page.next.shard);
     if layout.phase(shard) != Some(Phase::Closed) {
+        if caller.holder.scope.is_partial()
+            && let Some(mut flagged) = page.flagged.take()
+        {
+            let listed = alarms_of(shard, caller).await?.flagged;
+            flagged.alarms = flagged.alarms.max(listed.map_or(0, |it| it.alarms));
+            page.flagged = flagged.if_any();
+        }
         return Ok(());
     }
     let sessions = BTreeSet::from_iter(page.reports.iter().map(|it| it.session));
@@ -26,8 +36,7 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
         .into_iter()
         .filter(|it| !layout.has_given_up(LogId::Shard(*it)))
     {
-        let beyond_all = Query::feed(Cursor::new(heir, GroupTime(u64::MAX)), 1);
-        let probe: FeedPage = ask(caller, beyond_all, 0).await?;
+        let probe = alarms_of(heir, caller).await?;
         let alarms = probe.flagged.map_or(0, |it| it.alarms);
         // One that has just split in turn counts none.
         if alarms == 0 && probe.children.is_none() {
@@ -50,4 +59,14 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
         flagged.alarms = (flagged.alarms + alarms).max(flagged.sessions.len() as u64);
     }
     Ok(())
+}
+
+/// A page with no reports, which counts the alarms that the caller may know of.
+async fn alarms_of(shard: ShardId, caller: &Caller) -> Result<FeedPage, Failure> {
+    ask(
+        caller,
+        Query::feed(Cursor::new(shard, Flagged::LISTED_AT), 1),
+        0,
+    )
+    .await
 }

@@ -70,21 +70,17 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
             kept_from: _,
         }) => {
             reports.retain(|it| reaches(it.session));
-            *flagged = flagged.take().and_then(|it| {
-                let Flagged {
-                    alarms: _,
-                    mut sessions,
-                    follows_loss,
-                } = *it;
+            // It stays even if nothing is left in it, as the sign that the reader's other alarms have yet to be counted.
+            if let Some(Flagged {
+                alarms,
+                sessions,
+                follows_loss: _,
+            }) = flagged.as_deref_mut()
+            {
                 sessions.retain(|it| reaches(*it));
-                let alarms = sessions.len() as u64;
-                Flagged {
-                    alarms,
-                    sessions,
-                    follows_loss,
-                }
-                .if_any()
-            });
+                let flags_everyone = *alarms > Flagged::MAX_LISTED as u64;
+                *alarms = (sessions.len() as u64).max(flags_everyone.into());
+            }
             if let Some(names) = names {
                 **names = names.iter().filter(|it| reaches(it.0)).collect();
             }

@@ -15,6 +15,8 @@ use directory::{Manifest, Object};
 use wire::ShardId;
 
 const ORIGINAL: &str = ".original";
+/// Ends the name of a note that belongs in the original's folder, had it one in this store. It may come here later.
+const UNDELIVERED: &str = ".undelivered";
 
 fn notes(group: u64, shard: ShardId) -> String {
     format!("group-{group:016x}/copies/{shard}")
@@ -63,6 +65,7 @@ pub fn note_in_a_new_store(
 ) -> Result<(), Error> {
     let (ours, erasures) = (notes(to, shard), manifest.erasures.count());
     store.put(&format!("{ours}/{from:016x}-{erasures}{ORIGINAL}"), &[])?;
+    store.put(&format!("{ours}/{from:016x}-{erasures}{UNDELIVERED}"), &[])?;
     for other in crate::backups::groups(store)?
         .into_iter()
         .filter(|it| *it != to)
@@ -111,6 +114,29 @@ pub(super) fn obstacle(
     }
 }
 
+/// Moves into the group's folder the notes of copies that were made before it came to this store.
+fn deliver_notes(store: &Store, group: u64, shard: ShardId) -> Result<(), Error> {
+    let others = match crate::backups::groups(store) {
+        // A key that is limited to the group's own folder must not keep every purge waiting.
+        Err(Error::Denied(_)) => return Ok(()),
+        listed => listed?,
+    };
+    for other in others.into_iter().filter(|it| *it != group) {
+        let folder = notes(other, shard);
+        for note in store.list(&folder)? {
+            let parsed = note.name.strip_suffix(UNDELIVERED).and_then(parse);
+            if let Some((_, erasures, _)) = parsed.filter(|it| it.0 == group) {
+                store.put(
+                    &format!("{}/{other:016x}-{erasures}", notes(group, shard)),
+                    &[],
+                )?;
+                store.delete(&format!("{folder}/{}", note.name))?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// A group whose folder has erased reports, and whether ours was restored from it.
 fn find(
     store: &Store,
@@ -118,6 +144,7 @@ fn find(
     shard: ShardId,
     manifest: &Manifest,
 ) -> Result<Option<(u64, bool)>, Error> {
+    deliver_notes(store, group, shard)?;
     let noted = store.list(&notes(group, shard))?;
     for (copy, erasures, is_original) in noted.iter().filter_map(|it| parse(&it.name)) {
         let mut objects = super::earlier_versions::objects_ever_in(store, copy, shard)?.into_iter();

@@ -54,15 +54,21 @@ fn move_after(
     store: &Store,
     ours: &Directory,
 ) -> Result<Option<Move>, Error> {
-    // The operator pauses the archive on the way to the next store, so our own settings may be later than the note.
-    let stands = |note: &Move| match backup {
-        Some(backup) => !note.is_before(backup),
-        None => note.is_news_to(ours),
-    };
     // A copy of the last store may have brought its note along.
     let mut in_use = ours.archive.iter().flat_map(|it| it.stores());
-    let note = Move::farewell(store, ours)?.filter(stands);
-    Ok(note.filter(|it| !in_use.any(|(_, url)| *url == it.other)))
+    let note = Move::farewell(store, ours)?;
+    let Some(note) = note.filter(|it| !in_use.any(|(_, url)| *url == it.other)) else {
+        return Ok(None);
+    };
+    // The operator pauses the archive on the way to the next store, so our own settings may be later than the note.
+    let stands = match backup {
+        Some(backup) => !note.is_before(backup),
+        // Nothing marks a return to the store, and with the archive off there would be nothing to repeat either.
+        None if note.other.is_empty() => note.is_news_to(ours),
+        // The guide has the backups deleted from a store that was left.
+        None => note.is_news_to(ours) || !note.is_undone(store, ours)?,
+    };
+    Ok(stands.then_some(note))
 }
 
 /// The shard decides whether one under an ended key counts.

@@ -137,6 +137,15 @@ fn carry_out(
             let awaited = lock(&shared.archive.awaited_versions);
             probed.awaited = awaited.get(&shard).cloned().unwrap_or_default();
         }
+        ProbeStep::Recall { shard } => {
+            store.ping(group, MARK_TIMEOUT)?;
+            let backup = crate::backups::read(&store, group, shard)?;
+            if let Some((backup, ours)) = backup.zip(shared.directory()) {
+                let (known, root) = (&ours.signed.credentials, ours.roots().current());
+                probed.credentials = Some(backup.group.signed.credentials)
+                    .filter(|it| !known.includes(it) && it.is_from(group, &root, known));
+            }
+        }
         ProbeStep::FindRestore { next_root } => {
             // A folder that is not mounted would take the note, and hide it once the store is back.
             store.ping(group, MARK_TIMEOUT)?;

@@ -35,3 +35,9 @@ pub fn claim(data_dir: &Path) -> Result<(), Failure> {
         .map_err(Failure::writing(&path))?;
     Ok(file.commit(&path)?)
 }
+
+/// Tells the folder itself from any other, such as the one that its disk is mounted over. To empty it changes nothing.
+pub fn disk_id(data_dir: &Path) -> Result<u32, Failure> {
+    let folder = fs::metadata(data_dir).map_err(Failure::reading(data_dir))?;
+    Ok((xxhash_rust::xxh3::xxh3_64(&folder.identity.to_le_bytes()) as u32).max(1))
+}

@@ -8,7 +8,7 @@ use directory::{GroupVersion, Leftover, ServerId};
 
 use crate::{group::Target, text};
 
-/// Say that you have wiped a removed server's disk, or a store that the group has left
+/// Say that you have wiped a removed server's disk, a member's former one, or a store that the group has left
 ///
 /// No erasure reaches those, so `erase --now` fails while one may have the reports, and names it. This deletes nothing,
 /// and the group takes your word.
@@ -23,12 +23,12 @@ pub struct DeclareWiped {
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Place {
-    /// The ids of removed servers
+    /// The ids of removed servers, or of members that have changed disks
     ids: Vec<u16>,
     /// A store that the group has left
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Every store that the group left before its upgrade from release 0.1.0 was finalised, if there is any
+    /// Every store that the group left under an earlier release, if there is any
     #[arg(long)]
     earlier_stores: bool,
 }
@@ -45,8 +45,9 @@ impl DeclareWiped {
             Vec::from_iter(self.place.earlier_stores.then_some(Leftover::EarlierStores));
         for id in self.place.ids.into_iter().map(ServerId) {
             ensure!(
-                directory.layout.removed.contains(&id),
-                "{id} is not a removed server. A member wipes its own disk, so start it, or `wrenfield remove` it first"
+                directory.layout.removed.contains(&id)
+                    || directory.leftovers.contains(&Leftover::Server(id)),
+                "{id} is not a removed server, and has no former disk. A member wipes its own disk, so start it, or `wrenfield remove` it first"
             );
             wiped.push(Leftover::Server(id));
         }

@@ -272,6 +272,14 @@ impl Roll {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
         let mut survey = self.without.current(authority, &mut group)?;
+        let seen = survey.latest();
+        // An unsafe recovery would repeat them, but may have yet to.
+        if seen.signed.root_number() < authority.root_number()
+            && (!self.without.servers.is_empty() || seen.has_lost_a_history())
+        {
+            crate::archiving::recall_credentials(&mut group, seen, &self.consent)?;
+            survey = self.without.current(authority, &mut group)?;
+        }
         let (signed, cut_off) = loop {
             let (agreed, cut_off) = self.check_survey(authority, paths, &group, &survey)?;
             // That took seconds, or waited for the operator, and more may have been signed meanwhile.
@@ -282,6 +290,13 @@ impl Roll {
                 break (signed, cut_off);
             }
         };
+        // A thief of the last root could sign that note, and must not hold up the roll with it.
+        let roots = match self.stolen {
+            true => authority.roots(),
+            false => (authority.directory().roots()).as_of(&survey.latest().signed.rollovers),
+        };
+        let next_root = Some(authority.root_number());
+        crate::archiving::check_is_not_replaced(&group, survey.latest(), &roots, next_root)?;
         if let Some(allowed) = signed
             .mandate
             .as_ref()

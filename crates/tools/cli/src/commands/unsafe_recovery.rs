@@ -91,6 +91,11 @@ impl UnsafeRecovery {
             !at_stake.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
+        crate::archiving::check_missed_no_move(
+            paths,
+            &directory,
+            &Vec::from_iter(lost.iter().copied()),
+        )?;
         let layout = plan.accepted(self.trust_earlier_backups)?;
         let given_up = match (&emptied[..], &directory.archive) {
             ([], _) => String::new(),

@@ -27,7 +27,7 @@ impl Overview {
         let elsewhere = (!self.unpurged.is_empty()).then(|| {
             format!(
                 "Erased reports may remain where no purge reaches: {}. Wipe each, and run `wrenfield declare-wiped`.",
-                text::list(&self.unpurged)
+                text::list(self.unpurged.iter().map(|it| it.describe(self.servers.iter().map(|it| it.id))))
             )
         });
         shards

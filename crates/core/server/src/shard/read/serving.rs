@@ -521,13 +521,20 @@ impl Reads {
             page.reports
                 .retain(|it| it.seq >= erasures.below(it.session));
         }
-        let since = match read.wanted {
-            Wanted::Query(Query::Feed { cursor, .. }) => cursor.since,
-            _ => None,
+        let sessions = || page.reports.iter().map(|it| it.session);
+        page.flagged = match read.wanted {
+            Wanted::Query(Query::Feed { cursor, .. })
+                if cursor == types::Cursor::new(cursor.shard, types::Flagged::LISTED_AT) =>
+            {
+                state.flagged_among(state.alarms.sessions(), None)
+            }
+            Wanted::Query(Query::Feed { cursor, .. }) => {
+                state.flagged_among(sessions(), cursor.since)
+            }
+            _ => state.flagged_among(sessions(), None),
         };
         page.kept_from =
             (page.history_starts.0 > 0).then(|| state.timeline.starts.max(state.inherited_until));
-        page.flagged = state.flagged_among(page.reports.iter().map(|it| it.session), since);
         if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {
             // A replica that has been deposed may have dropped it. The caller then asks the new leader.
             let Some(index) = index else { return };

@@ -14,8 +14,7 @@ use wire::{SessionId, ShardId};
 use super::State;
 use crate::Gap;
 
-/// Twice the sessions of a shard of the full fleet, in about 250 KB of each checkpoint. One more flags every session.
-const MAX_LISTED: usize = 8192;
+const MAX_LISTED: usize = Flagged::MAX_LISTED;
 const MAX_EXAMPLES: usize = 3;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -68,6 +67,10 @@ impl Alarms {
     /// Those that found no room count as one.
     fn count(&self) -> u64 {
         self.listed.len() as u64 + u64::from(self.overflow.is_some())
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.listed.keys().copied()
     }
 
     pub fn of(&self, session: SessionId) -> Option<Alarm> {

@@ -11,6 +11,7 @@ mod chains;
 mod checkpoint;
 pub mod compression;
 mod contents;
+pub(crate) mod endings;
 pub mod entry;
 mod flush;
 pub mod index;
@@ -42,8 +43,8 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{
-    Asked, Cut, Erasure, FormatNumbers, Manifest, ManifestChange, Milestone, Piece, ReplicaStage,
-    SegmentId,
+    Asked, Cut, Erasure, FormatNumbers, GroupVersion::V3, Manifest, ManifestChange, Milestone,
+    Piece, ReplicaStage, SegmentId,
 };
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
@@ -199,11 +200,15 @@ impl State {
                 Command::ClearAlarms(session) => Arc::make_mut(&mut self.alarms).clear(session),
                 Command::Mail(ref change) => Arc::make_mut(&mut self.mail).apply(change, |_| {}),
                 Command::LoseDates(ref dates) => self.lose_dates(dates.clone()),
+                // Earlier releases called a purge finished without looking everywhere in the store.
+                Command::Upgrade(version) if self.ledger.version < V3 && version >= V3 => {
+                    Arc::make_mut(&mut self.manifest).purge_the_store_again()
+                }
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.backups += 1,
                 Command::Manifest(change) => {
                     if let ManifestChange::Store(Some(store)) = change
-                        && self.ledger.version >= directory::GroupVersion::V3
+                        && self.ledger.version >= V3
                     {
                         Arc::make_mut(&mut self.manifest).purge_again_in(store);
                     }

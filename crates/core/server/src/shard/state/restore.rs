@@ -21,6 +21,7 @@ use wire::{SessionId, ShardId};
 
 use super::{
     Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown,
+    endings::{Owed, Witness},
     entry::{Draft, Record, Records},
     mail::Change,
     mail_erasure::MailBound,
@@ -173,9 +174,14 @@ impl Restored {
 
     /// Those of `sessions` that are its own.
     pub fn revoke(&mut self, sessions: impl Iterator<Item = SessionId>) {
+        let own = sessions.filter(|it| self.state.stage.has_had(*it));
+        self.apply(own.map(|session| Record::Revoke { session }).collect());
+    }
+
+    fn apply(&mut self, records: Vec<Record<'_>>) {
         let mut draft = Draft::after(self.state.time, self.state.calendar.offset());
-        for session in sessions.filter(|it| self.state.stage.has_had(*it)) {
-            draft.push(&Record::Revoke { session });
+        for record in records {
+            draft.push(&record);
         }
         if !draft.is_empty() {
             self.checkpoint =
@@ -183,9 +189,14 @@ impl Restored {
         }
     }
 
-    /// Takes on the erasures and the record of workshops of another source, which this may not have gone on from. Returns the sessions that it has
-    /// revoked, and those whose key only it has replaced, since ours may be a thief's.
-    pub fn take_endings_of(&mut self, other: &State, sessions: &Checkpoint) -> Vec<SessionId> {
+    /// Takes on the erasures, the new keys and the record of workshops of another source, which this may not have gone on
+    /// from. Returns the sessions to be revoked, which may be in its children by now.
+    pub fn take_endings_of(
+        &mut self,
+        other: &State,
+        sessions: &Checkpoint,
+        witness: Witness,
+    ) -> Vec<SessionId> {
         let erasures = other.manifest.erasures.all().iter();
         self.erase(
             &erasures
@@ -195,16 +206,32 @@ impl Restored {
         for record in other.ledger.workshops.all() {
             Arc::make_mut(&mut self.state.ledger.workshops).record(record);
         }
+        let rows = self.checkpoint.sessions.rows();
         let ours = BTreeMap::from_iter(
-            key_records_at(&self.checkpoint).map(|it| (it.session, it.key_serial)),
+            rows.map(|it| (session_snapshot::id_in(it), session_snapshot::decode(it))),
         );
-        let is_ended = |it: &KeyRecord| {
-            it.revoked || it.key_serial > ours.get(&it.session).copied().unwrap_or(0)
-        };
-        key_records_at(sessions)
-            .filter(is_ended)
-            .map(|it| it.session)
-            .collect()
+        let (mut keys, mut ended) = (Vec::new(), Vec::new());
+        for theirs @ KeyRecord {
+            session,
+            public_key,
+            ..
+        } in key_records_at(sessions)
+        {
+            let owed = Owed::by(
+                &ours.get(&session).copied().unwrap_or_default(),
+                &theirs,
+                witness,
+            );
+            if let Some(public_key) = public_key {
+                keys.extend((0..owed.keys).map(|_| Record::ReplaceKey {
+                    session,
+                    public_key,
+                }));
+            }
+            ended.extend(owed.revocation.then_some(session));
+        }
+        self.apply(keys);
+        ended
     }
 
     /// Likewise for `entries` that it lacks. `before` has its sessions as they were before any of those.

@@ -220,7 +220,11 @@ mod tests {
         let (base, fork) = (checkpoint_with(1), checkpoint_with(5));
         let mut restored = Restored::from_backup(&base, Default::default());
 
-        restored.take_endings_of(&State::at(&fork), &fork);
+        restored.take_endings_of(
+            &State::at(&fork),
+            &fork,
+            super::super::endings::Witness::Fork,
+        );
 
         let state = State::at(&restored.into_checkpoint());
         let keys = state.ledger.workshops.of(VAN).iter().map(|it| it.key);

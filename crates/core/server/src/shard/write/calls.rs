@@ -13,6 +13,7 @@ use crate::{
     Answer, KeyRecord, Refusal,
     context::{Context, LEASE},
     messages::{Call, Reply},
+    shard::state::endings::{Owed, Witness},
     shard::state::{Command, Stage, entry::Record, mail_erasure::MailBound},
 };
 
@@ -106,20 +107,16 @@ impl Leader {
                 self.restate_replacement(replacement, view);
             }
         }
-        let ours = self.session(id, view);
-        let Some(keys_ahead) = ours.generation.keys_behind(record.key_serial) else {
-            return;
-        };
+        let owed = Owed::by(&self.session(id, view), record, Witness::Backup);
         if let Some(key) = record.public_key {
-            // Each counts, or this history's later records would seem older than the lost one's.
-            for _ in 0..keys_ahead {
+            for _ in 0..owed.keys {
                 self.give_key(id, key, view);
             }
             if let Some(name) = &record.name {
                 self.register(&[(id, key, name.clone())], true, view).ok();
             }
         }
-        if record.revoked {
+        if owed.revocation {
             self.revoke(id, view);
         }
     }

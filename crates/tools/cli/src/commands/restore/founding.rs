@@ -271,6 +271,7 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
     new.redundancy.scheme = old.redundancy.scheme;
     new.blocked_names.clone_from(&old.blocked_names);
     (new.leftover_record.left_stores).clone_from(&old.left_stores);
+    new.leftover_record.inherits_earlier_stores = !old.lists_every_left_store;
     for (region, source) in stores {
         let mut archive = Archive::with_store(new.archive.as_ref(), region, source.url.clone());
         archive.after_s = old

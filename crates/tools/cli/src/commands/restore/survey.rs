@@ -265,7 +265,10 @@ fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
 type Replicas = Vec<(ShardId, restore::OnDisks)>;
 
 /// Also returns the files that are damaged or missing.
-pub(super) fn replay(disks: &[StoppedDisk], record: &GroupRecord) -> anyhow::Result<(Replicas, Vec<PathBuf>)> {
+pub(super) fn replay(
+    disks: &[StoppedDisk],
+    record: &GroupRecord,
+) -> anyhow::Result<(Replicas, Vec<PathBuf>)> {
     let record = Arc::new(record.clone());
     let replayed = super::in_parallel(
         super::DISK_TASKS_AT_ONCE,

@@ -13,7 +13,10 @@ use anyhow::{Context, ensure};
 use api::WallTime;
 use authority::Paths;
 use serde::{Deserialize, Serialize};
-use server::{Checkpoint, restore::RestoredShard};
+use server::{
+    Checkpoint,
+    restore::{OnDisks, RestoredShard},
+};
 use storage::restore::StoppedDisk;
 use wire::{SessionId, ShardId};
 
@@ -108,7 +111,12 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
         BTreeMap::from_iter(taken.lost_from),
     );
     let mut lines = BTreeSet::new();
-    for (shard, replicas) in &replicas {
+    for (shard, OnDisks { replicas, tails }) in &replicas {
+        if !tails.is_empty() {
+            lines.insert(format!(
+                "shard {shard}: a log without its checkpoint, so not checked"
+            ));
+        }
         for (id, theirs, summary) in replicas.iter().flat_map(|it| sessions_at(it.checkpoint())) {
             let mut more = theirs.beyond(&sessions.get(&id.0).cloned().unwrap_or_default());
             if let Some(&from) = lost_from.get(shard)
