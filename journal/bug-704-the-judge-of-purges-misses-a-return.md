@@ -20,6 +20,7 @@ Nor would the caller gain. The same bytes are on the same disk whether the shard
 ## The new judge
 
 It follows every directory while a purge is under way. The answer is held to the servers that stayed throughout. If one left and has returned, the operator purges again, as `erase --now` does, and that answer is held to the returned server too.
+Like that command, it counts only a purge that began once every server had heard of the return.
 So every server that the old judge searched is still searched when a purge is said to be done, unless the shard leaves it again. As before, every member must be clean within 60 s of a storm's end.
 
 The test is `a_holder_that_was_away_for_a_purge_and_returns_is_clean_once_the_next_is_done`. It fails under the old judge, and shows that the returned server does delete.

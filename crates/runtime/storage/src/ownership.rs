@@ -22,6 +22,12 @@ use server::Backup;
 pub const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
 const CLAIM: &str = "claim";
 
+/// How often each of a region's servers looks for a roll call. Those of a large one make two looks a second in all, if
+/// they are all running.
+pub fn seconds_between_looks(servers: usize) -> usize {
+    (servers / 2).max(2)
+}
+
 /// The histories that have claimed a store, in order, each with its claim's number. The group's first needs no claim.
 pub(crate) struct Owners(Vec<(u64, u64)>);
 

@@ -16,8 +16,6 @@ use crate::{
 
 /// No claim is made while we answer roll calls, so this matters only once we have been cut off from the store.
 const CHECK_LASTS: Duration = Duration::from_secs(5);
-/// Each server of a small region looks for a roll call this often. Those of a large one make two looks a second in all.
-const MIN_SECONDS_BETWEEN_LOOKS: usize = 2;
 
 impl Connection {
     /// Comes before any change to the store.
@@ -117,7 +115,7 @@ impl Lookout {
         let peers = layout
             .servers()
             .filter(|(id, _)| layout.region_of_server(*id) == region);
-        let period = MIN_SECONDS_BETWEEN_LOOKS.max(peers.count() / 2);
+        let period = ownership::seconds_between_looks(peers.count());
         self.seconds += 1;
         if !(self.seconds + usize::from(me.0)).is_multiple_of(period) {
             return None;

@@ -163,6 +163,7 @@ pub(super) fn run(
     if !lacking.is_empty() {
         args.consent.ask(&lacking.join("\n"))?;
     }
+    (watch.iter()).try_for_each(|it| it.await_every_server(&record.layout))?;
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
     let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
