@@ -211,9 +211,7 @@ def former_voters_do_no_harm_and_a_revived_log_is_shut_out():
     )
     time.sleep(10)
     print("forked:", named := forked())
-    assert (
-        all(says(group, f"The log of server {it} has forked") for it in named) and max(named, default=0) <= 5
-    )
+    assert all(says(group, f"The log of server {it} has forked") for it in named) and set(named) <= {4, 5}
     for server in named:  # As `status` says to.
         assert files_with(b"forked", group.data(server))
         group.restart_empty(server)
