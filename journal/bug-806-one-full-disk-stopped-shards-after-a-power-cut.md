@@ -34,13 +34,12 @@ If two others rebooted and the full server did not, it was still sent all that i
 The leader asks once the others have saved the entry. The witness then helps no log that lacks it, its own included. It leaves no proof until it has caught up, so a restart makes it a witness of the first kind.
 With a pledge any full voter may be a witness, even one that is recovered, blank or marked away. An unsafe recovery voids the pledge. The two messages belong to group version 3, so until an upgrade is finalised only rebooted voters are witnesses.
 
-A full server also takes no more of what it has missed than leaves it 1.25 reserves. Our first draft let the last append through, and counted no overhead for an entry. A server ran out of room that way.
+A full server also takes no more of what it has missed than leaves it 1.1 reserves. Our first draft let the last append through, and counted no overhead for an entry. A server ran out of room that way. Our second counted too much, which was [bug 1400](bug-1400-a-full-voter-refused-what-would-have-fitted.md).
 
 The model loses entries without the pledge (`AnyVoterMayWitness`), and if a proof outlives it (`AProofOutlivesAPledge`).
 
 ## Costs and tests
 
 - A full voter stays unrecovered after a power cut until it has room, even if what it missed would have fitted. Until then it cannot stand in for two others. So does one whose process restarts after a pledge.
-- If two others are down, a full voter catches up only if that fits twice over: in its log, and in a flush.
 
 Every scenario of the model allows both kinds of witness. The replication simulation has a mix for each, and one storm in three ends with an ambush for them. The four tests in `testing/simulation/tests/full_disks.rs` that call `black_out_beside_full_disks` show the fix.

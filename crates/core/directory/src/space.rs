@@ -8,7 +8,7 @@
 //! | 6 | Nothing that can wait is written here: no compaction, and no repair unless it frees room |
 //! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports. Replicas move wherever there is room |
 //! | 2 | [`DiskLevel::Full`]: its shards go on without it, if they can |
-//! | 1.25 | Its replicas take nothing that they have missed |
+//! | 1.1 | Its replicas take nothing that they have missed |
 //! | 1 | No flush is written. The server takes itself out of service, and only deletes what has expired |
 
 use std::collections::BTreeMap;
@@ -77,7 +77,7 @@ impl DiskSpace {
 
     /// Whether a replica may write `bytes` of what it has missed, and leave the server enough to stay in service.
     pub fn can_catch_up(self, bytes: u64) -> bool {
-        self.after(bytes).free_bytes >= 5 * self.reserve_bytes() / 4
+        self.after(bytes).free_bytes >= 11 * self.reserve_bytes() / 10
     }
 
     /// How much more can be written before the disk is [`DiskLevel::Low`].

@@ -8,7 +8,7 @@ use crate::{Fault, OnDisk, event_queue::ms};
 
 const DISK_BYTES: u64 = 1000 << 20;
 /// Enough to stay in service, and too little to catch up.
-const FREE_BYTES: u64 = 60 << 20;
+const FREE_BYTES: u64 = 54 << 20;
 
 impl Spell<'_> {
     /// Two voters move to other machines, and are out of touch while the full ones restart a few times. The shard then

@@ -1,5 +1,6 @@
 //! What a server knows of itself and of the group.
 
+mod catch_up;
 mod disk_levels;
 mod gossip;
 pub(crate) mod patches;
@@ -57,16 +58,12 @@ pub(crate) struct Context {
     pub stragglers: Vec<ServerId>,
 }
 
-/// At least what the log stores beside an entry's data.
-const LOGGED_ENTRY_OVERHEAD_BYTES: u64 = 64;
-
 /// This server's own disk.
 #[derive(Default)]
 pub(crate) struct DiskState {
     /// As last measured.
     pub space: Option<DiskSpace>,
-    /// The same while it is full, less what its replicas have yet to flush, and have caught up on since.
-    pub space_while_full: Option<DiskSpace>,
+    pub catch_up: catch_up::Room,
     pub scrubbed: Scrubbed,
     /// The flushes that all its replicas are waiting for it to write, as of the last turn.
     pub flushes_unwritten: usize,
@@ -78,23 +75,6 @@ pub(crate) struct DiskState {
     pub began_empty: bool,
     /// As in [`Saved::disk_id`](crate::Saved::disk_id).
     pub id: u32,
-}
-
-impl DiskState {
-    /// A server that took more than fits would leave service, and could then be no witness.
-    pub fn take_room_to_catch_up(&mut self, entries: &[replication::Entry]) -> bool {
-        let Some(space) = &mut self.space_while_full else {
-            return true;
-        };
-        // Once in the log, and once in a flush.
-        let size = |it: &replication::Entry| 2 * it.data.len() as u64 + LOGGED_ENTRY_OVERHEAD_BYTES;
-        let bytes = entries.iter().map(size).sum();
-        let fits = space.can_catch_up(bytes);
-        if fits {
-            *space = space.after(bytes);
-        }
-        fits
-    }
 }
 
 impl Context {

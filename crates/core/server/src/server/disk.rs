@@ -97,7 +97,8 @@ impl Server {
         }
         let level = usage.space.level_after(self.cx.disk_levels.of(self.cx.me));
         self.cx.disk_levels.set(self.cx.me, level);
-        self.cx.disk.space_while_full = (level == DiskLevel::Full).then_some(usage.space);
+        let full = self.cx.disk.space.filter(|_| level == DiskLevel::Full);
+        self.cx.disk.catch_up.on_measured(full);
         self.disk = Some(usage);
     }
 }
