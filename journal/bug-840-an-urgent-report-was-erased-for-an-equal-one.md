@@ -13,8 +13,9 @@ It does not open a ticket with a report that an older packet could equal. Flash 
 
 The stored end also says that the urgent report was saved when a hole prevents any hash, so it is no longer saved twice then.
 
-It costs one more checkpoint for each urgent report, and one more round trip if the oldest report that was sent has the same bytes. Two equal reports can still change places, and so times,
-if the vehicle reboots, opens a ticket with the urgent one, and packets from before the reboot then get there first.
+It costs one more checkpoint for each urgent report, and one more round trip if the oldest report that was sent has the same bytes.
+
+At first two equal reports could still swap times. A vehicle that rebooted stored a new end for its opening packet, and a packet from before the reboot then reached the old one. It now opens with the urgent report only if no ordinary reports match the old end.
 
 The tests are `the_ack_of_an_ordinary_report_with_the_same_bytes_does_not_erase_it`, `it_and_an_ordinary_report_with_the_same_bytes_keep_their_own_times_through_a_reboot`,
-`so_it_is_when_nearly_all_have_the_same_bytes`, and two in `examples/python/test_vehicle.py`.
+`so_they_do_if_a_packet_from_before_the_reboot_comes_just_after_the_welcome`, `so_it_is_when_nearly_all_have_the_same_bytes`, and two in `examples/python/test_vehicle.py`.

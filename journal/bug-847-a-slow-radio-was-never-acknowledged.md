@@ -8,7 +8,7 @@ has committed, just as it does an ack's, and no ack key can forge a welcome.
 So a late ack is now a hint. Unless an ack comes in time within 2 s, the vehicle handshakes, erases by the welcome's position, and keeps its old ticket. A new one would need an opening ack, which would be late too.
 Nothing in the late ack is believed, so an old key gains only what a forged Expired hint has: it can draw a handshake. No server changes.
 
-To trust a late opening ack that a welcome agrees with would have let an old key renumber a vehicle with no fence. So whatever needs a fence still needs an ack in time, and so do commands. The Python vehicle does not do this.
+To trust a late opening ack that a welcome agrees with would have let an old key renumber a vehicle with no fence. So whatever needs a fence still needs an ack in time, and so do commands. The Python vehicle does the same.
 
 On such a link each flight costs a handshake and a second round trip.
 

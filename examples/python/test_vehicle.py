@@ -185,6 +185,38 @@ class Rules(unittest.TestCase):
         self.emptied().push(Random(1).randbytes(218), now=0)
         self.drain(10, mtu=256)
 
+    def body_of(self, packet):
+        header, sealed = packet.datagram[:20], packet.datagram[20:]
+        return AESGCMSIV(self.grant.packet_key(packet.epoch)).decrypt(bytes(10) + header[-2:], sealed, header)
+
+    def test_its_time_and_the_way_to_the_newest_go_ahead_of_it(self):
+        vehicle = self.emptied()
+        vehicle.push(Random(1).randbytes(218), now=0)
+        vehicle.position = Position().after(b"SOS")
+        vehicle.newest = (0, 5)
+        self.drain(1000, mtu=256)
+        preface, report = list(vehicle.ticket.remembered)[-2:]
+        age = int(preface.ack_key_ends - 10).to_bytes(4, "big")
+        self.assertEqual(self.body_of(preface)[:12], b"\0\1\x86\x08" + age + b"\0\0\0\1")
+        self.assertEqual(len(report.datagram), 256)
+
+    def test_a_report_that_is_pushed_at_the_same_time_as_an_urgent_one_is_the_newer(self):
+        vehicle = self.emptied()
+        vehicle.push(b"SOS", urgent=True, now=0)
+        vehicle.push(b"parked", now=0)
+        self.drain(10)
+        self.assertEqual(vehicle.position, START.after(b"SOS", b"parked"))
+
+    def test_a_late_ack_erases_nothing_but_the_welcome_that_it_draws_does(self):
+        packet, ticket = self.send(0), self.vehicle.ticket
+        self.answer(packet, saved(packet.end), 12)
+        self.assertEqual(len(self.vehicle.held), 300)
+        self.assertEqual(kind_of(self.vehicle.poll(15)), Kind.HELLO)
+        with patch("vehicle.Grant.parse", return_value=replace(self.grant, position=packet.end)):
+            self.vehicle._on_welcome(bytes([Outcome.GRANT]), 27)
+        self.assertEqual(self.vehicle.position, packet.end)
+        self.assertIs(self.vehicle.ticket, ticket)
+
     def test_a_hint_is_heeded_though_its_packet_has_been_sent_again(self):
         first, _ = self.send(0), self.send(1)
         self.vehicle.receive(bytes([Kind.EXPIRED]) + first.datagram[-8:] + b"\xff" * 6, 1)

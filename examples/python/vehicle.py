@@ -8,7 +8,7 @@ import random
 from collections import deque
 from dataclasses import dataclass, field
 from itertools import chain, islice, takewhile
-from math import inf
+from math import inf, nextafter
 
 import wire
 from crowding import CROWDED_RETRY_S, Crowding
@@ -30,6 +30,7 @@ MAX_REPORTS_A_TICKET = 32767
 MAX_STEPS_A_TICKET = 15
 ACK_KEY_LIFE_S = 10
 REMEMBERED_PACKETS = 64
+HANDSHAKE_AFTER_A_LATE_ACK_S = 2
 
 
 @dataclass
@@ -42,6 +43,9 @@ class Ticket:
     opened_at: int | None = None  # the sequence number from which rule 2 let it send reports
     packets_sent: int = 0
     remembered: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
+    prefaces: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
+    prefaced: int = -1  # the last sequence number whose preface has been answered
+    had_late_ack: bool = False  # since the last welcome, or the last ack in time
     told_busy: set = field(default_factory=set)  # the numbers of packets whose Busy has been obeyed
 
     def epoch(self, now):
@@ -76,8 +80,9 @@ class Vehicle:
         urgent=(),
         inbox=None,
         urgent_end=None,
+        newest=None,
     ):
-        """After a reboot, pass the `held`, `urgent`, `urgent_end` and `position` that were stored.
+        """After a reboot, pass the `held`, `urgent`, `urgent_end`, `newest` and `position` that were stored.
 
         A declaration is 16 bits. A report may wait `hold_s` for others to share its packet.
         With an `inbox`, it takes commands.
@@ -87,7 +92,8 @@ class Vehicle:
         self.urgent = deque(urgent)  # likewise, and they go first
         self._urgent_was_sent = bool(self.urgent)  # the oldest of them
         self.urgent_end = urgent_end  # where it was last sent to end. Store it before sending a packet
-        self._newest = None  # the sequence number and time of the last that was saved
+        self.newest = newest  # the sequence number and time of the last that was saved
+        self._last_made = -inf
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
@@ -123,7 +129,9 @@ class Vehicle:
             raise ValueError(f"a report is 1 to 1,024 bytes, not {len(report)}")
         if now is not None:
             report = wire.Dated(report)
-            report.made = now
+            report.made = self._last_made = max(
+                now, nextafter(self._last_made, inf)
+            )  # which keeps their order
         (self.urgent if urgent else self.held).append(report)
         self._kept_back += self._hold_s > 0
         self._crowded_until = 0.0
@@ -164,8 +172,12 @@ class Vehicle:
         kind = wire.kind_of(datagram)
         if kind in (Kind.SHORT_ACK, Kind.LONG_ACK):
             ack = self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now)
+            if ack and ack.answers in self.ticket.prefaces and self.ticket.prefaced < ack.answers.first:
+                self.ticket.prefaced, self._packets = ack.answers.first, Backoff(wait_s=self._first_retry_s)
             if ack and now <= ack.answers.ack_key_ends:
                 self._on_ack(ack, now)
+            elif ack:
+                self._on_late_ack(ack, now)
         elif kind == Kind.MAIL:
             self._on_mail(datagram, now)
         elif kind == Kind.EXPIRED:
@@ -198,10 +210,15 @@ class Vehicle:
             sent = len(reports) - is_urgent
             if reports and not is_urgent:
                 extras = self._overtaken_by(start.next + sent - 1, reports[-1])
+        has_place, preface = is_urgent, []
+        if ticket.opened_at is not None and len(reports) == 1 and ticket.prefaced != start.next:
+            preface = self._preface(start.next, reports[0], is_urgent, now)
+        if preface:  # The report counts as sent, so that no other takes its place.
+            reports, extras, is_urgent = [], preface, False
         request = self._request() if ticket.opened_at is not None and not self.due() else []
         extras = extras or request
         is_retry = self._held_and_sent > 0 or self._urgent_was_sent or ticket.opened_at is None
-        self._urgent_was_sent |= is_urgent
+        self._urgent_was_sent |= has_place
         packet = ticket.grant.seal_packet(
             ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras, now
         )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
@@ -209,6 +226,8 @@ class Vehicle:
             self.urgent_end = packet.end
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
+        if preface:
+            ticket.prefaces.append(packet)
         if request:
             self._asked.append((packet, request))
         self._in_flight = packet
@@ -239,10 +258,19 @@ class Vehicle:
         return [*self._declares, Extra(wire.ACKNOWLEDGED, bytes(self.position))]
 
     def _overtaken_by(self, seq, report):
-        if not self._newest or not self.ticket.grant.features & wire.AGES:
+        if not self.newest or not self.ticket.grant.features & wire.AGES:
             return []
-        is_older = isinstance(report, wire.Dated) and report.made <= self._newest[1]
-        return [Extra(wire.OVERTAKEN_BY, (seq - self._newest[0]).to_bytes(4, "big"))] if is_older else []
+        is_older = isinstance(report, wire.Dated) and report.made <= self.newest[1]
+        return [Extra(wire.OVERTAKEN_BY, (seq - self.newest[0]).to_bytes(4, "big"))] if is_older else []
+
+    def _preface(self, seq: int, sent: bytes, is_urgent: bool, now: float) -> list[Extra]:
+        """What must go ahead of a report whose packet has no room for its time."""
+        report = (self.urgent if is_urgent else self.held)[0]
+        if isinstance(sent, wire.Dated) or not self.ticket.grant.features & wire.AGES:
+            return []
+        places = b"".join(it.value for it in self._overtaken_by(seq, report)) or bytes(4)
+        making = wire.age_of(report, now).to_bytes(4, "big") + places
+        return [Extra(wire.PREFACE, making)] if any(making) else []
 
     def _opening_report(self, now):
         """Rule 9 lets an urgent report open a ticket, from a position that the held reports lead to."""
@@ -251,11 +279,13 @@ class Vehicle:
             return []
         if self._match(at.after(self.urgent[0])) is not None:  # an older packet has the same bytes there
             return []
+        if self.urgent_end and self._match(self.urgent_end) is not None:  # only that end says whose it is
+            return []
         fits = OPENING_PACKET_BYTES + len(self.urgent[0]) <= self._path.max_bytes(now)
         return [self.urgent[0]] if fits else []
 
     def _one_packet_of(self, count, now, *more):
-        added = TIME_BYTES * bool(self._newest)
+        added = TIME_BYTES * bool(self.newest)
         reports = self.ticket.grant.one_packet_of(
             chain(islice(self.held, count), more), self._path.max_bytes(now) - added, now
         )
@@ -292,6 +322,9 @@ class Vehicle:
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
             grant = Grant.parse(body[1:], now)
+            if self._take_as_ack(grant, now):
+                self._end_handshake(now)
+                return
             if self.urgent and self.position is None:
                 self.position, self._held_and_sent = grant.position, 0
             is_open = grant.position == self.position and not self._declares and not self.urgent  # rule 2
@@ -307,8 +340,33 @@ class Vehicle:
             is_busy = body[0] == Outcome.BUSY
             self._hellos.hold(now, wire.number(body[1:3]) / 1000 if is_busy else wire.UNKNOWN_OUTCOME_RETRY_S)
 
+    def _on_late_ack(self, ack: wire.Ack, now: float) -> None:
+        """Rule 8: it may be forged, so it is only a hint to handshake."""
+        self._path.on_answer(len(ack.answers.datagram), False, now)
+        if ack.outcome not in (Outcome.BUSY, Outcome.GAP):
+            self.ticket.had_late_ack = True
+            if self._handshake_due == inf:
+                self._handshake_due, self._doubted = now + HANDSHAKE_AFTER_A_LATE_ACK_S, ack.answers
+
+    def _take_as_ack(self, grant: Grant, now: float) -> bool:
+        """Erases by a welcome's position, and keeps the old ticket. Says whether that got it any further."""
+        ticket, theirs = self.ticket, grant.position
+        if not ticket or not ticket.had_late_ack or ticket.key_id != self._handshake.key_id:
+            return False
+        ticket.had_late_ack = False
+        ticket.advance(grant.clock, now)
+        if self.position is None:
+            self.position, self._held_and_sent = theirs, 0
+        saved = self._erase_up_to(theirs)
+        # A welcome fences nothing off, so all that has been sent keeps its place.
+        if saved is not None and ticket.opened_at is None and not self._urgent_was_sent:
+            ticket.opened_at = ticket.grant.position.next
+            return True
+        return bool(saved) and ticket.opened_at is not None
+
     def _on_ack(self, ack, now):
         ticket, packet = self.ticket, ack.answers
+        ticket.had_late_ack = False
         is_latest = packet is self._in_flight  # news of one that was sent again calls for no retry
         if is_latest:
             self._in_flight = None
@@ -341,34 +399,37 @@ class Vehicle:
 
     def _on_position(self, theirs):
         opening = self.ticket.opened_at is None
-        may_be_urgent = self._urgent_was_sent and (theirs == self.urgent_end or self._match(theirs) is None)
-        saved = self._match(theirs, self.urgent[0]) if may_be_urgent else None
-        if is_urgent := saved is not None:
-            self._newest = (theirs.next - 1, getattr(self.urgent.popleft(), "made", -inf))
-            self.urgent_end = None
-        else:
-            saved = self._match(theirs)
-        is_fenced_off = opening and theirs != self.ticket.grant.position  # rule 9
-        self._urgent_was_sent &= not is_urgent and not is_fenced_off
-        if saved is not None:  # rule 3
-            for _ in range(saved):
-                self.held.popleft()
-            self._held_and_sent -= saved
-            self.position = theirs
-            saved += is_urgent
+        if self._erase_up_to(theirs) is not None:
+            pass
         elif opening:  # rule 4
             if self.position is not None:
                 self.mismatches += 1
                 self.group_was_behind = theirs.next <= self.position.next
-            self.position, self._held_and_sent, self._newest = theirs, 0, None
+            self.position, self._held_and_sent, self.newest = theirs, 0, None
         elif theirs.next >= self.position.next:  # rule 5
             self._drop_ticket()
         if opening:
+            self._urgent_was_sent &= theirs == self.ticket.grant.position  # rule 9: or else it is fenced off
             self.ticket.opened_at, self._held_and_sent = theirs.next, 0
-        if saved or opening:
             self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
-        if saved:
+
+    def _erase_up_to(self, theirs: Position) -> int | None:
+        """Rule 3. Says how many reports it erased, or None if the position does not match."""
+        may_be_urgent = self._urgent_was_sent and (theirs == self.urgent_end or self._match(theirs) is None)
+        saved = self._match(theirs, self.urgent[0]) if may_be_urgent else None
+        if is_urgent := saved is not None:
+            self.newest = (theirs.next - 1, getattr(self.urgent.popleft(), "made", -inf))
+            self.urgent_end, self._urgent_was_sent = None, False
+        elif (saved := self._match(theirs)) is None:
+            return None
+        for _ in range(saved):
+            self.held.popleft()
+        self._held_and_sent -= saved
+        self.position = theirs
+        if saved or is_urgent:
+            self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
             self._between_handshakes_s = BETWEEN_HANDSHAKES_S
+        return saved + is_urgent
 
     def _match(self, theirs, *last):
         """How many held reports, followed by any `last`, lead to their position, or None."""

@@ -137,14 +137,32 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         &mut self,
         reports: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> (usize, Result<(), PushError<io::Error>>) {
-        let now = self.now();
-        self.vehicle.push_all(reports, now)
+        self.push_all_at(reports, Instant::now())
+    }
+
+    /// The same, for reports that had to wait for room.
+    pub fn push_all_at(
+        &mut self,
+        reports: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        made: Instant,
+    ) -> (usize, Result<(), PushError<io::Error>>) {
+        self.now();
+        self.vehicle.push_all(reports, made - self.started)
     }
 
     /// See [`Vehicle::push_urgent`].
     pub fn push_urgent(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
-        let now = self.now();
-        self.vehicle.push_urgent(report, now)
+        self.push_urgent_at(report, Instant::now())
+    }
+
+    /// The same, for one that had to wait.
+    pub fn push_urgent_at(
+        &mut self,
+        report: &[u8],
+        made: Instant,
+    ) -> Result<(), PushError<io::Error>> {
+        self.now();
+        self.vehicle.push_urgent(report, made - self.started)
     }
 
     /// It tells the vehicle the date too, since that goes on through a sleep or a restart.
@@ -178,6 +196,9 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     pub fn stalled(&self, patience: Duration) -> ClientError {
         if self.vehicle.is_revoked() {
             return ClientError::Revoked;
+        }
+        if let Some(bytes) = self.vehicle.too_long_for_path() {
+            return ClientError::TooLongForPath { bytes };
         }
         ClientError::Stalled {
             group: self.uplink.address(),

@@ -50,6 +50,8 @@ pub(crate) struct Flight {
     is_filling: bool,
     crowding: Crowding,
     pub path: Path,
+    /// The last preface to be answered: its short sequence number, and how many reports it told of.
+    prefaced: (u16, u8),
     round_trip: RoundTrip,
     silence: Backoff,
     refusals: Backoff,
@@ -75,6 +77,10 @@ pub(crate) struct Packet {
     pub leads: bool,
     /// Its last report is an urgent one, so its end is not one that the outbox leads to.
     pub is_urgent: bool,
+    /// It has a single report, which no other packet would carry in fewer bytes.
+    pub is_lone: bool,
+    /// If it is a preface, to how many reports.
+    pub prefaces: u8,
     /// A Busy for it has been obeyed, so copies of that ack cannot keep the vehicle quiet.
     pub was_refused: bool,
     pub load: Load,
@@ -104,6 +110,7 @@ impl Flight {
             is_filling: false,
             crowding: Crowding::default(),
             path: Path::default(),
+            prefaced: (0, 0),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
             refusals: Backoff::NONE,
@@ -117,6 +124,13 @@ impl Flight {
     pub fn room_at(&self) -> Option<Duration> {
         if self.is_empty() {
             return Some(self.timer.max(self.retry_at));
+        }
+        if self
+            .packets
+            .last()
+            .is_some_and(|it| it.prefaces > 0 && !self.is_prefaced(it.expected.end.next))
+        {
+            return None;
         }
         // Until a packet gets through, a second would only add to whatever stopped the first.
         let probing = self.silence != Backoff::NONE
@@ -139,6 +153,10 @@ impl Flight {
             last.load.in_flight == 0 && last.sent_at < self.retry_at + SPARING_AFTER_BUSY
         };
         !self.retry_at.is_zero() && self.packets.last().is_some_and(spares)
+    }
+
+    pub fn is_prefaced(&self, seq: u64) -> bool {
+        (seq as u16).wrapping_sub(self.prefaced.0) < self.prefaced.1.into()
     }
 
     pub fn timeout_at(&self) -> Option<Duration> {
@@ -286,6 +304,9 @@ impl Flight {
             was_in_flight: index >= self.abandoned,
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
+        if let count @ 1.. = answered.packet.prefaces {
+            self.prefaced = (answered.packet.expected.end.next as u16, count);
+        }
         if answered.is_too_late {
             // Nothing in it is believed, but it ends the longest waits, or a device that sleeps through them would read
             // every answer too late. Shorter ones go on, since the delay may be a queue of this vehicle's own retries.
@@ -293,7 +314,7 @@ impl Flight {
                 self.link_is_back();
                 self.remove(index);
             }
-            self.path.passed(answered.packet.bytes, now);
+            self.path.passed(&answered.packet, now);
             return Some((ack, answered));
         }
         self.round_trip
@@ -334,7 +355,7 @@ impl Flight {
             }
             self.runs[1] = self.runs[1].saturating_add((self.twins_left == 0).into());
         }
-        self.path.passed(packet.bytes, now);
+        self.path.passed(packet, now);
     }
 
     /// The number of the packet that ended in `echo`. On a slow link it has been sent again by now.
@@ -406,13 +427,13 @@ impl Flight {
             }
             self.lost();
         }
-        self.path.lost(oldest.bytes, oldest.expected.reports, now);
+        self.path.lost(&oldest, now);
         self.runs = [last, 0];
     }
 
     fn oldest_was_lost(&mut self, now: Duration) {
         if let Some(oldest) = self.packets.get(self.abandoned) {
-            self.path.lost(oldest.bytes, oldest.expected.reports, now);
+            self.path.lost(oldest, now);
         }
     }
 

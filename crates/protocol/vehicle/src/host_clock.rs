@@ -89,7 +89,11 @@ impl HostClock {
         if let Some(file) = &self.file {
             let text = format!("{} {} {}\n", self.boot_id, self.at_boot, self.wall_ahead);
             let new = file.with_extension("new");
-            let _ = fs::write(&new, text).and_then(|()| fs::rename(new, file));
+            let sync = |path: &Path| fs::File::open(path)?.sync_all();
+            let _ = fs::write(&new, text)
+                .and_then(|()| sync(&new))
+                .and_then(|()| fs::rename(new, file))
+                .and_then(|()| sync(&file.with_file_name(".")));
         }
     }
 }

@@ -9,6 +9,8 @@ use core::time::Duration;
 
 use wire::{MAX_DATAGRAM_BYTES, MIN_PATH_BYTES};
 
+use crate::flight::Packet;
+
 /// Losses of a long packet, in a row, before a short one is tried.
 const LOSSES_BEFORE_TEST: u8 = 2;
 /// The same, after a sign that loss has nothing to do with length. If half of all packets are lost, ten
@@ -45,11 +47,13 @@ struct Guess {
 #[derive(Clone, Copy, Default)]
 struct Evidence {
     bytes: u16,
-    /// It carried a single report, so it cannot be made shorter.
+    /// See [`Packet::is_lone`].
     is_lone: bool,
     /// Since a short packet last passed, and since one was last tried.
     losses: u8,
     untested_losses: u8,
+    /// A short packet that was sent before this is not the last test, since on a slow link the long ones may still be on their way.
+    tests_from_ms: u32,
     /// Short packets that have passed while long ones did not; and how many of those were lone.
     tests: u8,
     lone_tests: u8,
@@ -66,12 +70,18 @@ impl Path {
         }
     }
 
+    /// The same, but never a probe of the full size.
+    pub fn safe_limit(&self, now: Duration) -> usize {
+        (self.guess.map_or(usize::MAX, |it| it.limit.into())).min(self.limit(now))
+    }
+
     /// Whether a packet of so many bytes may pass, while one with up to `more` is known not to.
     pub fn is_tight(&self, bytes: usize, more: usize, now: Duration) -> bool {
         let is_just_too_long =
             |guess: Guess| (bytes + 1..=bytes + more).contains(&guess.too_long.into());
         // The application is not told that a report cannot pass until it has been tried with nothing added.
-        let is_last_try = self.evidence.lone_tests == TESTS_BEFORE_GIVING_UP - 1;
+        let is_last_try =
+            self.evidence.lone_tests >= TESTS_BEFORE_GIVING_UP - 1 && bytes + more > MIN_PATH_BYTES;
         is_last_try || bytes + more > self.limit(now) && self.guess.is_some_and(is_just_too_long)
     }
 
@@ -86,7 +96,8 @@ impl Path {
     }
 
     /// The oldest packet in flight has had no answer.
-    pub fn lost(&mut self, bytes: u16, reports: u8, now: Duration) {
+    pub fn lost(&mut self, packet: &Packet, now: Duration) {
+        let &Packet { bytes, is_lone, .. } = packet;
         if usize::from(bytes) <= MIN_PATH_BYTES {
             return self.doubt(now);
         }
@@ -94,7 +105,7 @@ impl Path {
         if let Some(guess) = self
             .guess
             .as_mut()
-            .filter(|guess| bytes > guess.limit && reports > 1)
+            .filter(|guess| bytes > guess.limit && !is_lone)
         {
             // While short packets are lost too, the loss of a long one says little.
             let longer = if is_in_doubt {
@@ -112,14 +123,26 @@ impl Path {
             LOSSES_BEFORE_TEST
         };
         let evidence = &mut self.evidence;
-        (evidence.bytes, evidence.is_lone) = (bytes, reports == 1);
+        (evidence.bytes, evidence.is_lone) = (bytes, is_lone);
         evidence.losses = evidence.losses.saturating_add(1);
+        if evidence.losses == LOSSES_BEFORE_TEST {
+            evidence.tests_from_ms = now.as_millis() as u32;
+        }
         evidence.untested_losses = evidence.untested_losses.saturating_add(1);
         evidence.is_testing = evidence.untested_losses >= needed;
     }
 
     /// Any answer shows that the packet arrived, even one that refuses it or comes late.
-    pub fn passed(&mut self, bytes: u16, now: Duration) {
+    pub fn passed(&mut self, packet: &Packet, now: Duration) {
+        let (bytes, sent_ms) = (packet.bytes, packet.sent_at.as_millis() as u32);
+        let is_early = self.evidence.lone_tests >= TESTS_BEFORE_GIVING_UP - 1
+            && sent_ms
+                .wrapping_sub(self.evidence.tests_from_ms)
+                .cast_signed()
+                < 0;
+        let is_test = self.evidence.losses >= LOSSES_BEFORE_TEST
+            && usize::from(bytes) <= MIN_PATH_BYTES
+            && !is_early;
         self.guess = self.guess.filter(|guess| bytes < guess.too_long);
         if let Some(guess) = &mut self.guess {
             guess.limit = guess.limit.max(bytes);
@@ -129,8 +152,7 @@ impl Path {
                 self.doubt(now);
             }
             self.evidence = Evidence::default();
-        } else if self.evidence.losses >= LOSSES_BEFORE_TEST && usize::from(bytes) <= MIN_PATH_BYTES
-        {
+        } else if is_test {
             self.test_passed(now);
         }
     }

@@ -10,7 +10,7 @@ use core::fmt;
 
 use arrayvec::ArrayVec;
 
-use crate::{ACK_BYTES, Clock, MIN_PATH_BYTES, Position, reader::Reader};
+use crate::{ACK_BYTES, Clock, MIN_PATH_BYTES, Making, Position, reader::Reader};
 
 /// What the longest ack has room for, each extra's type and length included.
 pub const MAX_EXTRAS_BYTES: usize = MIN_PATH_BYTES - ACK_BYTES - Clock::BYTES;
@@ -32,6 +32,7 @@ impl<'a> Extra<'a> {
     const ACKNOWLEDGED: u8 = 3;
     const AGE: u8 = 4;
     const OVERTAKEN_BY: u8 = 5;
+    const PREFACE: u8 = 6;
 
     /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
     /// hello, since only that packet is known to be fresh, and changes anything in the shard.
@@ -108,6 +109,18 @@ impl<'a> Extras<'a> {
         bytes.fold(0, |number, byte| number << 8 | u32::from(*byte))
     }
 
+    /// What [`ExtrasBuf::preface`] says.
+    pub fn preface(&self) -> impl Iterator<Item = Making> + use<'a> {
+        let extra = self.clone().find(|it| it.kind == Extra::PREFACE);
+        let mut fields = Reader(extra.map_or(&[], |it| it.value));
+        core::iter::from_fn(move || {
+            Some(Making {
+                age_s: fields.u32().ok()?,
+                overtaken_by: fields.u32().ok()?,
+            })
+        })
+    }
+
     /// As they are encoded.
     pub fn bytes(&self) -> &'a [u8] {
         self.0
@@ -182,6 +195,18 @@ impl ExtrasBuf {
         let value = &bytes[places.leading_zeros() as usize / 8..];
         let head = [EXTRA + Extra::OVERTAKEN_BY, value.len() as u8];
         Self(head.iter().chain(value).copied().collect())
+    }
+
+    /// In an empty packet, gives the makings of the reports from its sequence number on, whose own packets have no room
+    /// for them. It takes the first 24, which any path has room for.
+    pub fn preface(makings: impl Iterator<Item = Making>) -> Self {
+        let mut bytes = ArrayVec::from_iter([EXTRA + Extra::PREFACE, 0]);
+        for making in makings.take(24) {
+            bytes.extend(making.age_s.to_be_bytes());
+            bytes.extend(making.overtaken_by.to_be_bytes());
+        }
+        bytes[1] = bytes.len() as u8 - 2;
+        Self(bytes)
     }
 
     /// Whether it holds no extra.

@@ -49,6 +49,8 @@ pub(super) struct OpenedPacket {
     pub acknowledged: Option<Box<Position>>,
     /// A [`wire::MailRequest`].
     pub mail: Option<Box<wire::ExtrasBuf>>,
+    /// Empty unless the packet has no report.
+    pub preface: Box<[wire::Making]>,
     /// Where its reports are in the batch's `runs`.
     pub run: Range<usize>,
 }
@@ -152,6 +154,7 @@ fn open_packet(
         is_falling_behind,
         acknowledged,
         mail,
+        preface: body.extras.preface().filter(|_| reports == 0).collect(),
         run: start..batch.runs.len(),
     })
 }

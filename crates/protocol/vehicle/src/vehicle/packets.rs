@@ -4,7 +4,7 @@ use core::{ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    Age, Buffer, Expected, Extra, Extras, ExtrasBuf, Features, MAX_DATAGRAM_BYTES,
+    Age, Buffer, Expected, Extra, Extras, ExtrasBuf, Features, MAX_DATAGRAM_BYTES, Making,
     PACKET_OVERHEAD_BYTES, Packer, PacketWriter, Position, PrivateKey, SHORT_PACKET_BYTES,
 };
 
@@ -28,6 +28,8 @@ struct Filled {
     made: u32,
     /// Its one report may pass only if nothing is added to it.
     is_tight: bool,
+    /// The first report is so, and has a making to tell first. It was left out.
+    needs_preface: bool,
 }
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
@@ -124,10 +126,16 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             is_urgent,
             made,
             is_tight,
+            needs_preface,
         } = filled;
+        let prefaces = match needs_preface {
+            true => self.attach_preface(&mut writer, unsent.clone(), now),
+            false => 0,
+        };
         let (reports, outbox_end) = (
             (end.next - start.next) as u8,
-            end.next - u64::from(is_urgent),
+            // A report counts as sent once its making has been, so that no other takes its place.
+            end.next - u64::from(is_urgent) + u64::from(prefaces) * u64::from(!self.has_urgent()),
         );
         if self.hole == start.next && !is_opening && !self.has_urgent() {
             // Only an opening position can say whether the group has that report, or ever will.
@@ -144,13 +152,18 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             let _ = self.outbox.number_from(position);
         }
 
+        let limit = if is_tight {
+            self.flight.path.safe_limit(now)
+        } else {
+            limit
+        };
         let mut writer = writer.within(limit);
         if is_opening {
             self.attach_opening_extras(&mut writer);
         }
         if !is_urgent
             && self.may_use(Features::AGES)
-            && let places @ 1.. = self.times.overtaken_by(end.next.saturating_sub(1), made)
+            && let places @ 1.. = self.overtaken_by(end.next.saturating_sub(1), made)
         {
             writer = writer.within(if is_tight { limit } else { MAX_DATAGRAM_BYTES });
             writer.attach(&ExtrasBuf::overtaken_by(places).iter());
@@ -191,11 +204,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             sent_at: now,
             leads: start.next == front || is_opening,
             is_urgent,
+            is_lone: reports == 1 && !is_opening,
+            prefaces,
             was_refused: false,
             load: Default::default(),
             role: Default::default(),
         };
-        let has_backlog = end.next < unsent.end && !self.has_urgent();
+        let has_backlog = end.next < unsent.end && !self.has_urgent() && !needs_preface;
         self.flight.sent(packet, has_backlog, rng);
         self.sent_end = self.sent_end.max(outbox_end);
         if !is_opening && keys.wants_renewal(end.next, now) {
@@ -213,6 +228,35 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// The room to keep for [`ExtrasBuf::overtaken_by`].
     fn pointer_bytes(&self) -> usize {
         TIME_BYTES * usize::from(self.times.urgent.is_some())
+    }
+
+    /// Tells the makings of the reports that go next, and says of how many.
+    #[inline(never)] // As for `fill`.
+    fn attach_preface(
+        &mut self,
+        writer: &mut PacketWriter<'_>,
+        unsent: Range<u64>,
+        now: Duration,
+    ) -> u8 {
+        let (front, urgent) = (self.held().start, self.with_urgent(|_, made| made));
+        let making = |seq: u64| {
+            let read = || {
+                self.outbox
+                    .with_dated_report((seq - front) as usize, |_, made| made)
+            };
+            let made = urgent.or_else(read)?;
+            Some(Making {
+                age_s: self.times.age_of(made, now),
+                overtaken_by: self.overtaken_by(seq, made) * u32::from(urgent.is_none()),
+            })
+        };
+        let end = urgent.map_or(unsent.end, |_| unsent.start + 1);
+        let preface = ExtrasBuf::preface((unsent.start..end).map_while(making));
+        writer.attach(&preface.iter());
+        if let Some(it) = self.urgent_mut().filter(|_| urgent.is_some()) {
+            it.is_in_doubt = true;
+        }
+        preface.iter().preface().count() as u8
     }
 
     fn attach_opening_extras(&self, writer: &mut PacketWriter<'_>) {
@@ -242,27 +286,39 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             && start.next + 1 < until + u64::from(self.has_urgent());
         let (front, mut end, mut last_made) = (self.held().start, start, 0);
         let (may_date, pointer_bytes) = (self.may_use(Features::AGES), self.pointer_bytes());
-        let (path, mut is_tight) = (self.flight.path, false);
+        let (path, mut is_tight, mut needs_preface) = (self.flight.path, false, false);
+        let newer_from = self.newer_from();
         // A packet's last report is taken for its newest, so none that was made after the urgent one goes ahead of it.
         let urgent_made = self.with_urgent(|_, made| made).unwrap_or(u32::MAX);
         let mut take_all = |push: &mut dyn FnMut(&[u8], u32) -> bool| {
             let mut take = |end: Position, it: &[u8], made| {
-                // On a narrow path a report goes without its time, sooner than not at all.
-                let is_bare = end == start
+                if is_tight {
+                    return None;
+                }
+                // On a narrow path a report goes alone, and its time goes ahead of it.
+                is_tight = end == start
+                    && self.stage == Stage::Open
                     && path.is_tight(
                         PACKET_OVERHEAD_BYTES + it.len(),
                         TIME_BYTES + pointer_bytes,
                         now,
                     );
-                is_tight |= is_bare;
-                let age_s = self.times.age_of(made, now) * u32::from(may_date && !is_bare);
+                let age_s = self.times.age_of(made, now) * u32::from(may_date);
+                needs_preface = is_tight
+                    && may_date
+                    && (age_s > 0 || self.overtaken_by(end.next, made) > 0)
+                    && !self.flight.is_prefaced(end.next);
+                let age_s = age_s * u32::from(!is_tight);
                 let bytes = it.len() + TIME_BYTES * usize::from(age_s > 0);
-                (bytes <= longest && push(it, age_s)).then(|| (end.after(it), made))
+                (!needs_preface && bytes <= longest && push(it, age_s))
+                    .then(|| (end.after(it), made))
             };
             while end.next < until {
                 let index = (end.next - front) as usize;
                 let take_if_ahead = |it: &[u8], made| {
-                    (end.next < self.sent_end || made <= urgent_made).then(|| take(end, it, made))
+                    let is_newer = made > urgent_made
+                        || made > 0 && self.has_urgent() && end.next >= newer_from;
+                    (end.next < self.sent_end || !is_newer).then(|| take(end, it, made))
                 };
                 match self.outbox.with_dated_report(index, take_if_ahead) {
                     Some(Some(Some(taken))) => (end, last_made) = taken,
@@ -294,6 +350,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             is_urgent: after_urgent.is_some(),
             made: last_made,
             is_tight,
+            needs_preface,
         }
     }
 

@@ -19,6 +19,10 @@ pub(super) struct Times {
     set_by: u32,
     /// When the last urgent report was pushed. What follows it in that second is dated in the next, and so is not taken to be older.
     urgent_pushed: u32,
+    /// The same by `now`, in microseconds, if that was in this boot.
+    urgent_pushed_us: u64,
+    /// How many of the last reports to be pushed were made after it, which dates in whole seconds may not show.
+    newer: u32,
     /// The sequence number and the time of the last urgent report that was saved.
     pub urgent: Option<(u64, u32)>,
 }
@@ -39,12 +43,20 @@ impl Times {
         age_s * u32::from(made > 0 && age_s <= Making::MAX_AGE_S)
     }
 
-    /// How far back a newer report is than the one at `seq`, or 0.
-    pub fn overtaken_by(&self, seq: u64, made: u32) -> u32 {
-        let newer = self
-            .urgent
-            .filter(|(_, newest)| (1..=*newest).contains(&made));
-        newer.map_or(0, |(at, _)| seq.saturating_sub(at).try_into().unwrap_or(0))
+    fn is_after_urgent(&self, now: Duration) -> bool {
+        now.as_micros() as u64 >= self.urgent_pushed_us
+    }
+
+    /// The outbox has grown by `count` reports, which were made at `now`.
+    pub fn on_pushed(&mut self, count: usize, now: Option<Duration>) {
+        if self.newer > 0 || now.is_none_or(|it| self.is_after_urgent(it)) {
+            self.newer = self.newer.saturating_add(count as u32);
+        }
+    }
+
+    pub fn on_urgent_pushed(&mut self, made: u32, now: Duration) {
+        (self.urgent_pushed, self.urgent_pushed_us) = (made, now.as_micros() as u64);
+        self.newer = 0;
     }
 
     /// [`Self::urgent`], in the place of the urgent outbox's position. No session's hash is like it.
@@ -88,7 +100,21 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             self.times.urgent = urgent.filter(|(_, made)| *made <= self.times.at(now));
         }
         let date = self.times.at(now);
-        date.saturating_add((date == self.times.urgent_pushed).into())
+        let is_close = self.times.urgent_pushed.wrapping_sub(date) <= 1;
+        date.saturating_add((is_close && self.times.is_after_urgent(now)).into())
+    }
+
+    /// The outbox's reports from this sequence number on are known to be newer than every urgent one.
+    pub(super) fn newer_from(&self) -> u64 {
+        self.held().end.saturating_sub(self.times.newer.into())
+    }
+
+    /// How far back a newer report is than the outbox's at `seq`, or 0.
+    pub(super) fn overtaken_by(&self, seq: u64, made: u32) -> u32 {
+        let is_newer =
+            |(_, newest): &(_, u32)| (1..=*newest).contains(&made) && seq < self.newer_from();
+        let newer = self.times.urgent.filter(is_newer);
+        newer.map_or(0, |(at, _)| seq.saturating_sub(at).try_into().unwrap_or(0))
     }
 
     /// The same, for a report that is being pushed.
@@ -104,8 +130,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// The same for an urgent report. It is dated in the next second only if a report before it is.
     pub(super) fn date_urgent(&mut self, now: Duration) -> u32 {
         let latest = self.date_report(now);
-        self.times.urgent_pushed = self.times.at(now);
-        (last_made(&self.outbox).unwrap_or(0)).clamp(self.times.urgent_pushed, latest)
+        (last_made(&self.outbox).unwrap_or(0)).clamp(self.times.at(now), latest)
     }
 }
 

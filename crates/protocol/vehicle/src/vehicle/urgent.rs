@@ -26,6 +26,8 @@ pub(super) struct Urgent<O> {
     pub is_in_doubt: bool,
     /// Where the welcome had the session, if the front report may open the ticket from there.
     pub opens_at: Option<Position>,
+    /// Its one report is saved, but the other outbox cannot store that. The report stays, to account for it after a boot.
+    is_kept: bool,
 }
 
 /// Says that the front report was sent to end at `end`. No session's hash is like it.
@@ -81,6 +83,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             is_in_doubt: !outbox.is_empty(),
             outbox,
             opens_at: None,
+            is_kept: false,
         };
         // This storage was once an ordinary outbox.
         if let Some(end) = urgent.saved_at().filter(|_| urgent.outbox.is_empty()) {
@@ -105,21 +108,73 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         Ok(())
     }
 
+    /// Where the front report took the session, if an ack has said and it has yet to be erased.
+    fn urgent_saved_at(&self) -> Option<Position> {
+        self.urgent
+            .as_ref()?
+            .saved_at()
+            .filter(|_| self.has_urgent())
+    }
+
+    /// Erases a report that was [kept](Urgent::is_kept) until a boot, if the session has gone on from it to `position`.
+    pub(super) fn release_kept(&mut self, position: Position) -> Result<(), O::Error> {
+        let is_passed = |it: &Position| (self.held().start + 1..position.next).contains(&it.next);
+        if let Some(end) = self.urgent_saved_at().filter(is_passed) {
+            let (unsent, released) = (
+                self.held().end - self.sent_end,
+                self.release_with_urgent(end),
+            );
+            self.sent_end = self.held().end - unsent;
+            released?;
+        }
+        Ok(())
+    }
+
+    /// Tries again the checkpoint that `release_with_urgent` could not write.
+    fn resume_release(&mut self) {
+        let Some(end) = self
+            .urgent_saved_at()
+            .filter(|it| self.outbox.position() == Some(*it))
+        else {
+            return;
+        };
+        // If storage fails again, the other reports must go on all the same.
+        if self.outbox.number_from(end).is_ok() || self.urgent_reports() > 1 {
+            let _ = self.finish_release();
+        } else {
+            self.times.urgent = self.with_urgent(|_, made| (end.next.saturating_sub(1), made));
+            if let Some(urgent) = self.urgent_mut() {
+                (urgent.is_kept, urgent.is_in_doubt) = (true, false);
+            }
+        }
+    }
+
     /// Stores a report that goes at once, and before any backlog. It is saved within two round trips of the link's
     /// return, whatever the outbox holds. Its sequence number is then lower than those of the older reports that it has overtaken.
     /// Several go in order, one a round trip. It is refused as full if there is no [outbox for it](Self::set_urgent_outbox).
     pub fn push_urgent(&mut self, report: &[u8], now: Duration) -> Result<(), PushError<O::Error>> {
-        let (was_waiting, made) = (self.has_urgent(), self.date_urgent(now));
+        if self
+            .urgent_mut()
+            .is_some_and(|it| core::mem::take(&mut it.is_kept))
+        {
+            // If storage fails yet again, this report must go all the same.
+            let _ = self.outbox.position().map(|it| self.outbox.number_from(it));
+            let _ = self.finish_release();
+        }
+        let (waiting, made) = (self.urgent_reports(), self.date_urgent(now));
         let pushed = self
             .urgent_mut()
             .ok_or(PushError::Full)?
             .outbox
             .push_dated(report, made);
+        if self.urgent_reports() > waiting {
+            self.times.on_urgent_pushed(made, now);
+        }
         if self.has_urgent() {
             self.hold.end();
             self.connect();
             self.link_is_back();
-            if !was_waiting {
+            if waiting == 0 {
                 self.flight.make_way();
             }
         }
@@ -138,7 +193,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     pub(super) fn urgent_reports(&self) -> usize {
-        self.urgent_outbox().map_or(0, O::len)
+        (self.urgent.as_ref()).map_or(0, |it| it.outbox.len() - usize::from(it.is_kept))
     }
 
     pub(super) fn has_urgent(&self) -> bool {
@@ -155,26 +210,28 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     /// `None` if there is none, or it cannot be read.
     pub(super) fn with_urgent<R>(&self, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
-        let outbox = self.urgent_outbox().filter(|it| !it.is_empty())?;
+        let outbox = self.urgent_outbox().filter(|_| self.has_urgent())?;
         outbox.with_dated_report(0, read)
     }
 
     /// Call it on a welcome. An urgent report opens the ticket only from a position that the vehicle can account for.
     /// Nor does it race an older packet that has the same bytes in that place, since no ack could say which had won.
     pub(super) fn offer_to_urgent(&mut self, position: Position) {
-        let saved_at = self.urgent.as_ref().and_then(|it| it.saved_at());
-        if let Some(end) = saved_at.filter(|_| saved_at == self.outbox.position()) {
-            // If storage fails again, the reports must go on all the same.
-            let _ = self.outbox.number_from(end);
-            let _ = self.finish_release();
-        }
+        self.resume_release();
         let is_known = self.has_urgent()
             && self.begin_at(position).is_ok()
             && self.is_reached_by_outbox(position);
         let has_rival = (self.with_urgent(|it, _| position.after(it)))
             .is_some_and(|end| self.is_reached_by_outbox(end));
+        // A new place would be stored over the only sign that this one is not the ordinary reports'.
+        let last_place = self.urgent_outbox().and_then(O::position);
+        let last_place = last_place.and_then(|it| self.position_if_sent(it.next)?);
         if let Some(urgent) = self.urgent_mut() {
-            let may_open = is_known && !has_rival && !urgent.has_place(position);
+            let has_rival = has_rival || last_place.is_some_and(|it| urgent.has_place(it));
+            let may_open = is_known
+                && !has_rival
+                && !urgent.has_place(position)
+                && urgent.saved_at().is_none();
             urgent.opens_at = may_open.then_some(position);
         }
     }

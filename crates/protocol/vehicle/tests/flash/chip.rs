@@ -25,6 +25,8 @@ pub struct Chip {
     /// The address of a byte, and the bits of it that never change.
     pub stuck: Vec<(usize, u8)>,
     pub misread: Option<Misread>,
+    /// It ignores writes and erasures.
+    pub is_locked: bool,
     /// How many reads there have been since it booted.
     pub reads: usize,
 }
@@ -62,6 +64,7 @@ impl Chip {
             power: usize::MAX,
             stuck: Vec::new(),
             misread: None,
+            is_locked: false,
             reads: 0,
         }
     }
@@ -97,6 +100,9 @@ impl Chip {
 
     /// Which bits of the next byte still change.
     fn draw_power(&mut self) -> u8 {
+        if self.is_locked {
+            return 0;
+        }
         self.power = self.power.saturating_sub(1);
         [0, 0b0110_1001].get(self.power).copied().unwrap_or(0xff)
     }
@@ -157,6 +163,7 @@ impl Shared {
     pub fn copy(&self) -> Chip {
         Chip {
             misread: None,
+            is_locked: false,
             ..self.0.borrow().clone()
         }
     }

@@ -142,3 +142,26 @@ fn every_report_that_was_taken_is_saved_once_through_losses_and_power_cuts() {
     };
     assert_eq!(Vec::from_iter((0..200).filter_map(fault)), []);
 }
+
+/// Bug 1043.
+#[test]
+fn so_it_is_if_the_ordinary_flash_takes_no_write_from_an_urgent_reports_ack_until_a_power_cut() {
+    for (before, after) in (0..6).flat_map(|it| [(it, 0), (it, 3)]) {
+        let mut tracker = Tracker::new(2 + 3 * before);
+        tracker.push(false);
+        (0..20).for_each(|_| tracker.step(0.0));
+        (0..=before + after).for_each(|nth| tracker.push(nth == before));
+        tracker.chips[0].0.borrow_mut().is_locked = true;
+        (0..100).for_each(|_| tracker.step(0.0));
+        assert_eq!(tracker.vehicle.pending(), 0);
+
+        tracker.reboot();
+        tracker.push(false);
+        tracker.push(true);
+        (0..100).for_each(|_| tracker.step(0.0));
+        assert!(
+            !tracker.was_renumbered && tracker.is_all_saved_once(),
+            "{before} {after}"
+        );
+    }
+}

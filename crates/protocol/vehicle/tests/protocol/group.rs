@@ -68,11 +68,19 @@ pub struct Session {
     pub position: Position,
     generation: Generation,
     opened_at: u64,
+    /// The same as `made`, by generation and short sequence number.
+    prefaces: std::collections::BTreeMap<(u64, u16), (f64, u32)>,
 }
 
 impl Session {
     fn save(&mut self, body: Body<'_>, now: Duration) -> Outcome {
         let Body { first, reports, .. } = &body;
+        let place = |nth| (self.generation.0, first.0.wrapping_add(nth));
+        let made = |it: wire::Making| (now.as_secs_f64() - f64::from(it.age_s), it.overtaken_by);
+        for (nth, making) in (0..).zip(body.extras.preface()) {
+            self.prefaces.entry(place(nth)).or_insert(made(making));
+        }
+        let told = self.prefaces.get(&place(0)).filter(|_| reports.len() == 1);
         let next = self.position.next;
         let first = if reports.len() == 0 {
             Some(next)
@@ -83,8 +91,8 @@ impl Session {
             return Outcome::Gap;
         };
         for (making, report) in body.made_reports().skip(already_saved as usize) {
-            let made = now.as_secs_f64() - f64::from(making.age_s);
-            self.made.push((made, making.overtaken_by));
+            let told = told.copied().filter(|_| making.age_s == 0);
+            self.made.push(told.unwrap_or(made(making)));
             self.position = self.position.after(report);
             self.saved.push(report.to_vec());
         }

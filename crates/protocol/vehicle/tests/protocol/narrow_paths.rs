@@ -1,6 +1,6 @@
 //! A link that silently drops long datagrams only slows a vehicle down.
 
-use wrenfield_vehicle::Outbox;
+use wrenfield_vehicle::{MemoryOutbox, Outbox};
 
 use crate::world::{HOUR, Link, World, ms, secs};
 
@@ -89,4 +89,25 @@ fn the_full_size_is_tried_again_later() {
     (0..12).for_each(|_| assert!(longest_within(Some(1000), secs(600)) > 1000));
     assert!(longest_within(None, secs(60)) <= 1000);
     assert!(longest_within(None, secs(600)) > 1000);
+}
+
+/// Bug 1360.
+#[test]
+fn a_report_that_fits_a_slow_path_is_never_said_to_be_too_long() {
+    let is_refused = |&(seed, mtu, spare): &(u64, usize, usize)| {
+        let mut world = World::new(seed, HOUR);
+        (world.vehicle.set_urgent_outbox(MemoryOutbox::new(9))).unwrap();
+        world.report_every(secs(1), 1);
+        (world.link.mtu, world.link.extra) = (Some(mtu), secs(2 + seed));
+        world.reboot();
+        world.push_urgent(&vec![7; mtu - 38 - spare]);
+        (0..3).for_each(|_| world.push_dated(mtu - 38 - spare));
+        (0..3000).any(|_| {
+            world.run_for(ms(100));
+            world.vehicle.too_long_for_path().is_some()
+        })
+    };
+    let paths = (0..6).flat_map(|seed| [256, 400, 1062].map(|mtu| (seed, mtu)));
+    let cases = paths.flat_map(|(seed, mtu)| [0, 13, 40].map(|spare| (seed, mtu, spare)));
+    assert_eq!(Vec::from_iter(cases.filter(is_refused)), []);
 }

@@ -214,3 +214,101 @@ fn a_date_that_comes_late_in_a_boot_does_not_age_the_reports_before_it() {
         assert!(errors(&world).iter().all(|it| (0.0..2.1).contains(it)));
     }
 }
+
+/// Bug 1326.
+#[test]
+fn so_it_does_on_a_path_that_has_room_only_for_the_reports() {
+    for (mtu, spare) in [256, 576]
+        .into_iter()
+        .flat_map(|it| (0..13).map(move |n| (it, n)))
+    {
+        let mut world = out_of_coverage();
+        (0..100).for_each(|_| world.push_dated(mtu - 38 - spare));
+        world.run_for(secs(200));
+        let urgent = vec![7; mtu - 38 - spare];
+        world.push_urgent(&urgent);
+        world.run_for(secs(20));
+        world.link = Link {
+            mtu: Some(mtu),
+            loss: 0.1 * (spare % 2) as f64,
+            ..Link::default()
+        };
+        world.assert_all_saved_once();
+
+        let errors = errors(&world);
+        assert!(
+            errors.iter().all(|it| (0.0..6.1).contains(it)),
+            "{mtu} {spare}: {errors:?}"
+        );
+        assert_eq!(newest(&world), urgent, "{mtu} {spare}");
+    }
+}
+
+/// Bug 1326.
+#[test]
+fn a_report_keeps_its_time_whenever_a_spell_of_long_packets_being_lost_ends() {
+    for tenths in 0..60 {
+        let mut world = out_of_coverage();
+        world.push_dated(700);
+        world.run_for(secs(30));
+        world.push_urgent(b"here");
+        world.link = Link {
+            mtu: Some(256),
+            ..Link::default()
+        };
+        world.run_for(ms(100 * tenths));
+        world.link = Link::default();
+        world.assert_all_saved_once();
+        assert!(
+            errors(&world).iter().all(|it| (0.0..3.1).contains(it)),
+            "{tenths}"
+        );
+        assert_eq!(newest(&world), b"here", "{tenths}");
+    }
+}
+
+/// Bug 1361.
+#[test]
+fn the_newest_is_found_among_urgent_and_ordinary_reports_of_the_same_second() {
+    for (kinds, pause) in (0..64).flat_map(|kinds| [0, 300].map(|it| (kinds, ms(it)))) {
+        let mut world = out_of_coverage();
+        for nth in 0..6 {
+            match kinds >> nth & 1 {
+                1 => world.push_urgent(&[nth]),
+                _ => world.push_dated(700),
+            }
+            world.run_for(pause);
+        }
+        return_to_coverage(&mut world);
+        let last = world.pushed.last().filter(|_| kinds < 32);
+        assert_eq!(&newest(&world), last.unwrap_or(&vec![5]), "{kinds:b}");
+    }
+}
+
+/// Bug 1362.
+#[test]
+fn a_report_that_is_pushed_late_keeps_its_time_and_is_not_taken_for_the_newest() {
+    for earlier in [ms(1), secs(20)] {
+        let mut world = out_of_coverage();
+        world.run_for(ms(30_500));
+        world.push_urgent(b"here");
+        world.now -= earlier;
+        world.push_dated(100);
+        world.now += earlier;
+        return_to_coverage(&mut world);
+        assert!(errors(&world).iter().all(|it| (0.0..2.1).contains(it)));
+        assert_eq!(newest(&world), b"here");
+    }
+}
+
+#[test]
+#[should_panic = "dated late"]
+fn known_issue_1302_a_report_that_follows_an_urgent_one_in_its_second_is_dated_within_two_seconds()
+{
+    let mut world = out_of_coverage();
+    world.push_urgent(b"here");
+    world.push_dated(100);
+    world.run_for(ms(30_700));
+    return_to_coverage(&mut world);
+    assert!(errors(&world).iter().all(|it| *it < 2.1), "dated late");
+}

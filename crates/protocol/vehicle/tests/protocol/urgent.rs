@@ -276,6 +276,28 @@ fn it_and_an_ordinary_report_with_the_same_bytes_keep_their_own_times_through_a_
     }
 }
 
+#[test]
+fn so_they_do_if_a_packet_from_before_the_reboot_comes_just_after_the_welcome() {
+    let mut world = world(1);
+    world.report_every(secs(1), 1);
+    world.link = Link::DOWN;
+    world.push_dated_bytes(b"at the depot".into());
+    world.push_urgent(b"door open");
+    world.transmit();
+    let delayed = world.sent.last().unwrap().bytes.clone();
+    world.run_for(secs(5));
+    world.push_dated_bytes(b"door open".into());
+    world.reboot();
+    world.link = Link::default();
+    world.run_for(ms(75));
+    world.group.receive(&delayed, world.now);
+    assert_eq!(world.group.session.saved.len(), 3);
+
+    world.assert_all_saved_once();
+    let urgent = world.acks().find(|it| it.was_urgent);
+    assert_eq!(urgent.unwrap().released.end, 3);
+}
+
 /// Bug 1041.
 #[test]
 fn one_whose_erasure_failed_is_not_sent_again_after_a_later_boot() {

@@ -60,7 +60,7 @@ impl<'a> Run<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn next_made(&mut self) -> Option<(Making, &'a [u8])> {
+    pub fn next_made(&mut self) -> Option<(Making, &'a [u8])> {
         let (mut rest, mut making) = (self.0, Making::default());
         let mut length = take_varint(&mut rest)?;
         if length >= HAS_MAKING {

@@ -23,14 +23,20 @@ const IDLE_STEP: Duration = Duration::from_millis(200);
 /// While it waits for the group, it looks at the input this often.
 const BUSY_STEP: Duration = Duration::from_millis(20);
 
+struct Line {
+    bytes: Vec<u8>,
+    /// When it was read. It is later for each line, so it gives their order too.
+    made: Instant,
+}
+
 pub struct Sender {
     pub client: Client<DiskOutbox>,
     patience: Duration,
     urgent_prefix: Option<String>,
     /// `None` once it has ended.
-    input: Option<Receiver<anyhow::Result<Vec<u8>>>>,
+    input: Option<Receiver<anyhow::Result<Line>>>,
     /// An urgent line that was taken out of its turn leaves an empty one in its place.
-    ready: VecDeque<Vec<u8>>,
+    ready: VecDeque<Line>,
     /// How many of those there are. They are not yet counted in `taken`.
     taken_early: usize,
     /// Why the line after `ready` can never go into the outbox. None after it is taken.
@@ -125,12 +131,12 @@ impl Sender {
     /// How many ordinary lines come next.
     fn next_batch(&self) -> usize {
         let next = self.ready.iter().take(BATCH_LINES);
-        next.take_while(|it| !it.is_empty() && !self.is_urgent(it))
+        next.take_while(|it| !it.bytes.is_empty() && !self.is_urgent(it))
             .count()
     }
 
-    fn is_urgent(&self, line: &[u8]) -> bool {
-        (self.urgent_prefix.as_ref()).is_some_and(|it| line.starts_with(it.as_bytes()))
+    fn is_urgent(&self, line: &Line) -> bool {
+        (self.urgent_prefix.as_ref()).is_some_and(|it| line.bytes.starts_with(it.as_bytes()))
     }
 
     fn held(&self) -> usize {
@@ -161,13 +167,18 @@ impl Sender {
         let before = self.held();
         let ordinary = self.next_batch();
         let client = &mut self.client;
+        let (first, last) = (&self.ready[0], &self.ready[ordinary.saturating_sub(1)]);
         let (taken, pushed) = match ordinary {
             0 => {
-                let pushed = client.push_urgent(&self.ready[0]);
+                let pushed = client.push_urgent_at(&first.bytes, first.made);
                 (pushed.is_ok().into(), pushed)
             }
-            BATCH_LINES => client.push_all(self.ready.range(..BATCH_LINES)),
-            _ => client.push_all(self.ready.front()),
+            // A batch has one date.
+            BATCH_LINES if last.made - first.made < Duration::from_secs(1) => client.push_all_at(
+                self.ready.range(..BATCH_LINES).map(|it| &it.bytes),
+                last.made,
+            ),
+            _ => client.push_all_at([&first.bytes], first.made),
         };
         self.ready.drain(..taken);
         self.taken += taken as u64;
@@ -191,8 +202,11 @@ impl Sender {
         let Some(nth @ 1..) = self.ready.iter().position(|it| self.is_urgent(it)) else {
             return Ok(false);
         };
-        match self.client.push_urgent(&self.ready[nth]) {
-            Ok(()) => self.ready[nth].clear(),
+        match self
+            .client
+            .push_urgent_at(&self.ready[nth].bytes, self.ready[nth].made)
+        {
+            Ok(()) => self.ready[nth].bytes.clear(),
             Err(PushError::Storage(error)) => {
                 let line = self.taken + nth as u64 + 1;
                 let why = format!("{error}, and may have taken line {line}, which is urgent");
@@ -205,7 +219,7 @@ impl Sender {
     }
 
     fn pass_lines_taken_early(&mut self) {
-        while self.ready.pop_front_if(|it| it.is_empty()).is_some() {
+        while self.ready.pop_front_if(|it| it.bytes.is_empty()).is_some() {
             (self.taken, self.taken_early) = (self.taken + 1, self.taken_early - 1);
         }
     }
@@ -221,6 +235,8 @@ impl Sender {
                 eprintln!("warning: {warning}");
                 Ok(true)
             }
+            // Mere loss can look so for a while. If it lasts, the end of the patience tells of it.
+            Err(ClientError::TooLongForPath { .. }) => Ok(false),
             Err(error) => Err(error),
         }
     }
@@ -229,7 +245,9 @@ impl Sender {
     fn say_where(&self, error: ClientError) -> anyhow::Error {
         let full = match error {
             ClientError::Outbox(_) => return self.say_roughly_where(error),
-            ClientError::Stalled { .. } if !self.ready.is_empty() => {
+            ClientError::Stalled { .. } | ClientError::TooLongForPath { .. }
+                if !self.ready.is_empty() =>
+            {
                 ". The outbox is full, so it took none after those"
             }
             _ => "",
@@ -254,12 +272,15 @@ impl Sender {
 }
 
 /// Reads on a thread of its own, so that a line is sent when it is typed and not when the input ends.
-fn read_lines() -> Receiver<anyhow::Result<Vec<u8>>> {
+fn read_lines() -> Receiver<anyhow::Result<Line>> {
     let (lines, receiver) = mpsc::sync_channel(OUTBOX_LINES);
     thread::spawn(move || {
         let mut input = io::stdin().lock();
-        std::iter::from_fn(|| read_line(&mut input).transpose())
-            .try_for_each(|line| lines.send(line))
+        let mut made = Instant::now();
+        std::iter::from_fn(|| read_line(&mut input).transpose()).try_for_each(|line| {
+            made = Instant::now().max(made + Duration::from_micros(1));
+            lines.send(line.map(|bytes| Line { bytes, made }))
+        })
     });
     receiver
 }
