@@ -12,6 +12,8 @@ import re
 from collections import Counter, defaultdict
 from datetime import datetime
 
+from world import first_alike
+
 NEVER, DATE_SLACK_S = float("inf"), 2
 # The nonces in a range, and how many of them in a row may go unrecorded.
 COUNTS, MAX_UNSEEN = 1 << 24, 1 << 16
@@ -244,7 +246,8 @@ class Judge:
         where = " (in the table)" * (e["e"] == "table")
         for seq, date, n, *named in rows:
             renumbered = h == 1 and v in self.shift and seq >= self.base[v]
-            if n != seq + renumbered * self.shift.get(v, 0) or seq >= most:
+            made = seq + renumbered * self.shift.get(v, 0)
+            if n != (first_alike(v, made) if self.of["alike"] else made) or seq >= most:
                 return self.fail(
                     "reports are the ones that were sent" + where,
                     e,

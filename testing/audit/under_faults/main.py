@@ -25,6 +25,7 @@ from rough import KINDS
 from senders import senders
 from stage import Stage
 from vehicles import fleet
+from world import ALIKE
 
 
 def main():
@@ -35,7 +36,18 @@ def main():
     parser.add_argument(
         "--also",
         nargs="+",
-        choices=["move", "stale", "wake", "maintenance", "unsafe", "harry", "region", "local", *KINDS],
+        choices=[
+            "move",
+            "stale",
+            "wake",
+            "maintenance",
+            "unsafe",
+            "harry",
+            "region",
+            "local",
+            "alike",
+            *KINDS,
+        ],
         default=[],
     )
     parser.add_argument(
@@ -83,6 +95,9 @@ def main():
         )
     sp.run(["ip", "link", "set", "lo", "up"], check=True)
     stage = Stage(options)
+    if "alike" in options.also:
+        os.environ[ALIKE] = "1"
+        stage.record("alike")
     for work, *args in [
         (fleet,),
         (senders,),

@@ -7,9 +7,21 @@ import threading
 import traceback
 from time import time as now
 
+ALIKE = "REPORTS_ARE_ALIKE"  # in the environment, which every process of a run inherits
+
+
+def repeats_itself(van: int) -> bool:
+    return van % 2 == 1
+
+
+def first_alike(van: int, n: int) -> int:
+    """With `--also alike`, the report whose bytes the n-th has. Half of the vehicles have only two."""
+    return n.bit_count() % 2 if repeats_itself(van) else n
+
 
 def payload(van, n):
     """The n-th report that a vehicle makes. It cannot be compressed, so it can be searched for on disks."""
+    n = first_alike(van, n) if os.environ.get(ALIKE) else n
     head = van.to_bytes(2, "big") + n.to_bytes(4, "big")
     return head + hashlib.shake_128(head).digest(30 + (n * 7919 + van * 31) % 330)
 
