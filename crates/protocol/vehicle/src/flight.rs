@@ -314,7 +314,8 @@ impl Flight {
                 self.link_is_back();
                 self.remove(index);
             }
-            self.path.passed(&answered.packet, now);
+            self.path
+                .passed(answered.packet.bytes, answered.packet.sent_at, now);
             return Some((ack, answered));
         }
         self.round_trip
@@ -355,7 +356,7 @@ impl Flight {
             }
             self.runs[1] = self.runs[1].saturating_add((self.twins_left == 0).into());
         }
-        self.path.passed(packet, now);
+        self.path.passed(packet.bytes, packet.sent_at, now);
     }
 
     /// The number of the packet that ended in `echo`. On a slow link it has been sent again by now.
@@ -427,13 +428,13 @@ impl Flight {
             }
             self.lost();
         }
-        self.path.lost(&oldest, now);
+        self.path.lost(oldest.bytes, oldest.is_lone, now);
         self.runs = [last, 0];
     }
 
     fn oldest_was_lost(&mut self, now: Duration) {
         if let Some(oldest) = self.packets.get(self.abandoned) {
-            self.path.lost(oldest, now);
+            self.path.lost(oldest.bytes, oldest.is_lone, now);
         }
     }
 

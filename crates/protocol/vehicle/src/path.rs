@@ -9,8 +9,6 @@ use core::time::Duration;
 
 use wire::{MAX_DATAGRAM_BYTES, MIN_PATH_BYTES};
 
-use crate::flight::Packet;
-
 /// Losses of a long packet, in a row, before a short one is tried.
 const LOSSES_BEFORE_TEST: u8 = 2;
 /// The same, after a sign that loss has nothing to do with length. If half of all packets are lost, ten
@@ -47,7 +45,7 @@ struct Guess {
 #[derive(Clone, Copy, Default)]
 struct Evidence {
     bytes: u16,
-    /// See [`Packet::is_lone`].
+    /// It carried a single report, and cannot be made shorter.
     is_lone: bool,
     /// Since a short packet last passed, and since one was last tried.
     losses: u8,
@@ -96,8 +94,7 @@ impl Path {
     }
 
     /// The oldest packet in flight has had no answer.
-    pub fn lost(&mut self, packet: &Packet, now: Duration) {
-        let &Packet { bytes, is_lone, .. } = packet;
+    pub fn lost(&mut self, bytes: u16, is_lone: bool, now: Duration) {
         if usize::from(bytes) <= MIN_PATH_BYTES {
             return self.doubt(now);
         }
@@ -133,8 +130,8 @@ impl Path {
     }
 
     /// Any answer shows that the packet arrived, even one that refuses it or comes late.
-    pub fn passed(&mut self, packet: &Packet, now: Duration) {
-        let (bytes, sent_ms) = (packet.bytes, packet.sent_at.as_millis() as u32);
+    pub fn passed(&mut self, bytes: u16, sent_at: Duration, now: Duration) {
+        let sent_ms = sent_at.as_millis() as u32;
         let is_early = self.evidence.lone_tests >= TESTS_BEFORE_GIVING_UP - 1
             && sent_ms
                 .wrapping_sub(self.evidence.tests_from_ms)
