@@ -135,7 +135,11 @@ class Checker:
 
     def nonces(self):
         """No ack's nonce recurs, even under another key. Nor does a range, or a welcome's ephemeral key."""
-        seen, ranges = {}, {}
+        seen, ranges, owners = {}, {}, {}
+        # Any other address may be a router's, or an anycast one.
+        servers = {it.by for it in self.record[Read]} | {
+            host for it in self.record[Fault] for host in it.hosts
+        }
         for answer in self.record[Answered]:
             earlier = seen.setdefault(answer.ack.nonce, answer)
             yield earlier is answer, ("one nonce twice", earlier, answer)
@@ -145,7 +149,8 @@ class Checker:
             step = int.from_bytes(nonce[6:9], "big") - int.from_bytes(earlier.ack.nonce[6:9], "big")
             is_near = min(step % 2**24, -step % 2**24) <= MAX_UNSEEN_ACKS
             is_new = seen.setdefault(nonce[:9], answer) is answer
-            yield is_near and is_new, ("one range granted twice", earlier, answer)
+            is_its_own = answer.by not in servers or owners.setdefault(nonce[:6], answer.by) == answer.by
+            yield is_near and is_new and is_its_own, ("one range granted twice", earlier, answer)
         for welcome in self.record[Welcomed]:
             earlier = seen.setdefault(welcome.ephemeral_key, welcome)
             yield earlier is welcome, ("one ephemeral key twice", earlier, welcome)

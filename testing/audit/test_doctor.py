@@ -4,7 +4,7 @@ import unittest
 
 import doctor
 from checker import Checker
-from record import Abandoned, Answered, Disks, Held, Record, Sent
+from record import Abandoned, Answered, Disks, Fault, Held, Record, Sent
 from wire import Ack, Epoch, Outcome, Packet, Position
 
 SESSION, TICKET, EPOCH = 7, b"ticket", Epoch(0, 0)
@@ -24,6 +24,16 @@ def record_of(*saves):
 
 def is_at_most_once(record):
     return all(held for held, _ in Checker(record).at_most_once())
+
+
+class Nonces(unittest.TestCase):
+    def test_two_servers_may_not_share_a_range_however_close_their_counts(self):
+        for second, holds in ("a", True), ("router", True), ("b", False):
+            record = Record([Fault(0, "kill", ["a", "b"])])
+            for count, host in enumerate(["a", second]):
+                ack = Ack(bytes(8) + bytes([count]) * 4, None, Outcome.SAVED, None, range(0))
+                record.add(Answered(count, SESSION, TICKET, ack, 29, host))
+            self.assertEqual(all(held for held, _ in Checker(record).nonces()), holds)
 
 
 class AroundAnUnsafeRecovery(unittest.TestCase):

@@ -57,6 +57,7 @@ def forgeries(truth):
         yield "at most once", e, [e, {**e, "nonce": "00"}]
         for nonce in (salted_anew, f"{int(e['nonce'], 16) ^ 1 << 46:024x}"):
             yield "no range of nonces is granted twice", e, [e, {**e, "nonce": nonce, "saved": [0, 0]}]
+        yield "no range of nonces is granted twice", e, [e, {**e, "sealer": "another", "saved": [0, 0]}]
         yield "no nonce is used twice", e, [e, {**e, "crc": 0, "saved": [0, 0]}]
         yield (
             "a revoked vehicle saves nothing",

@@ -297,7 +297,7 @@ class Judge:
                     {"e": "date", "t1": sent},
                     f"van{v}'s number {seq} is dated {date / 1000 - sent:.1f} s after it was sent, and was acknowledged {acked - sent:.1f} s after",
                 )
-        self.nonces, self.ranges, self.accepted, self.feeds = {}, {}, {}, {}
+        self.nonces, self.ranges, self.sealers, self.accepted, self.feeds = {}, {}, {}, {}, {}
         for e in answers:
             self.counts[
                 e["e"]
@@ -325,6 +325,8 @@ class Judge:
         step = (count - next(reversed(salts), count)) % COUNTS
         if salts.setdefault(count, salt) != salt or MAX_UNSEEN < step < COUNTS - MAX_UNSEEN:
             self.fail("no range of nonces is granted twice", e, "two processes have counted in it")
+        if self.sealers.setdefault((h, granted), e.get("sealer")) != e.get("sealer"):
+            self.fail("no range of nonces is granted twice", e, "two servers have sealed with it")
         if e.get("longer"):
             self.fail("no reply is longer than its packet", e, "this one was")
         for seq in range(first, end):

@@ -117,7 +117,7 @@ def fleet(root, seed):
                 self.replayed.append(dice.choice(self.captured[-dice.choice([3, 10**6]) :]))
                 self.send(self.replayed[-1][1].datagram, hosts)
 
-        def receive(self, datagram):
+        def receive(self, datagram, source):
             at, logic, kind = time.monotonic(), self.logic, wire.kind_of(datagram)
             if kind in (wire.Kind.SHORT_ACK, wire.Kind.LONG_ACK):
                 nonce, opened = datagram[1 if kind == wire.Kind.SHORT_ACK else 3 :][:NONCE_BYTES], {}
@@ -132,7 +132,9 @@ def fleet(root, seed):
                             hint=any(extra.type == WAITING for extra in ack.extras),
                         )
                         break
-                record("ack", v=self.v, nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened)
+                record(
+                    "ack", v=self.v, sealer=source[0], nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened
+                )
             elif kind == wire.Kind.MAIL:
                 opened = {}
                 for grant, packet, facts in [*reversed(self.recent), *self.replayed]:
@@ -141,7 +143,9 @@ def fleet(root, seed):
                         self.inbox.overhear(body, facts)
                         break
                 nonce = datagram[3:][:NONCE_BYTES]
-                record("ack", v=self.v, nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened)
+                record(
+                    "ack", v=self.v, sealer=source[0], nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened
+                )
             elif kind == wire.Kind.WELCOME:
                 record("welcome", v=self.v, ephemeral=datagram[1:33].hex(), crc=zlib.crc32(datagram))
             before = logic.position, logic.mismatches
@@ -169,7 +173,7 @@ def fleet(root, seed):
         for key, _ in selector.select(0.01):
             try:
                 while True:
-                    key.data.receive(key.fileobj.recv(2048))
+                    key.data.receive(*key.fileobj.recvfrom(2048))
             except OSError:
                 pass
         if now() - told > 0.5:
