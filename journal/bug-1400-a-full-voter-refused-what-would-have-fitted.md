@@ -10,4 +10,4 @@ An entry is now charged once, and only until the disk has been measured with it.
 
 If what they missed really does not fit, an empty disk beside two full ones waits until room is made. Release 0.2.0 could spend the last reserve, and then lost both full servers. A blank copy is not one of the three that must save beside witnesses, since its server's former machine could undo that.
 
-`reads_go_on_if_what_two_full_disks_have_missed_only_just_fits` shows it.
+`stalls/full_voters_refuse_what_would_fit.py` shows it. Our first test was simulated, and passed without the fix.

@@ -1,6 +1,6 @@
 # Bug 806: one full disk stopped shards after a power cut
 
-Status: fixed. Found by a tester of the core.
+Status: fixed for reboots, and open beside an empty disk. Found by a tester of the core.
 
 One disk of five was `full`, and its shards went on without it. After a power cut they needed all five voters, so they sent it all that it had missed. It ran out of room and left service, and the other four waited for it.
 
@@ -40,6 +40,7 @@ The model loses entries without the pledge (`AnyVoterMayWitness`), and if a proo
 
 ## Costs and tests
 
+- Three that are not blank must save. So an empty disk beside two full ones waits for room, if what they have missed does not fit. We tried counting a recovered witness among the three, given three copies. With more faults than its scenario usually allows, the model then lost entries to replaced machines. `stalls/full_voters_refuse_what_would_fit.py much` is expected to fail.
 - A full voter stays unrecovered after a power cut until it has room, even if what it missed would have fitted. Until then it cannot stand in for two others. So does one whose process restarts after a pledge.
 
 Every scenario of the model allows both kinds of witness. The replication simulation has a mix for each, and one storm in three ends with an ambush for them. The four tests in `testing/simulation/tests/full_disks.rs` that call `black_out_beside_full_disks` show the fix.

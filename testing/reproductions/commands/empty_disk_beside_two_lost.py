@@ -12,8 +12,14 @@ from restore_rig import Fleet, wait_for
 group = Fleet([1] * 10).found()
 lost, emptied, witness = [1, 2, 3], 5, 6
 layout = call(group, witness, "admin", "GET", "/v1/directory")[1]["layout"]
-assert layout["shards"]["3"]["placement"]["holders"] == [2, 3, 4, 5, 6]
-group.enroll("van", "s4")
+holders, shard = [set(layout["shards"][str(it)]["placement"]["holders"]) for it in range(10)], 3
+if "wide" in sys.argv:
+    lost = sorted(holders[0])[:3]
+    shard = next(it for it in range(10) if len(holders[it] & set(lost)) == 2)
+    emptied, witness, _ = sorted(holders[shard] - set(lost))
+else:
+    assert holders[shard] == {2, 3, 4, 5, 6}
+group.enroll("van", f"s{shard + 1}")
 assert group.report("van", ["a"], patience=90)
 group.power_off(*lost, emptied)
 copy = shutil.copytree(group.data(emptied), f"{group.root}/copy")

@@ -10,7 +10,13 @@ from restore_rig import Fleet
 
 lost = range(2, 6) if "--four" in sys.argv else range(1, 6)
 group = Fleet([1] * 10).found().with_archive()
-group.enroll("van", "s5")
+shard, given_up = 4, 3
+if "wide" in sys.argv:
+    shards = call(group, 1, "admin", "GET", "/v1/directory")[1]["layout"]["shards"]
+    holders = [set(shards[str(it)]["placement"]["holders"]) for it in range(10)]
+    lost, given_up = holders[0], holders.count(holders[0])
+    shard = next(it for it in range(10) if len(holders[it] & lost) in (3, 4))
+group.enroll("van", f"s{shard + 1}")
 assert group.report("van", ["a", "b"])
 group.await_archived()
 group.power_off(*lost)
@@ -29,9 +35,13 @@ if works and "--four" not in sys.argv:
     assert "--skip-lost" in group.run("export", f"{group.root}/all.parquet").stderr
     group.must("status", "--wait")
     # Those shards have leaders again, so an alert may wait for all ten.
-    lines = call(group, 9, "admin", "GET", "/metrics", timeout=60)[1].splitlines()
+    lines = call(
+        group, 9 if 9 in group.servers else max(group.servers), "admin", "GET", "/metrics", timeout=60
+    )[1].splitlines()
     gauges = dict(line.rsplit(" ", 1) for line in lines if line.startswith("wrenfield_shards"))
-    assert int(gauges["wrenfield_shards"]) == 10 and int(gauges["wrenfield_shards_given_up"]) == 3, gauges
+    assert int(gauges["wrenfield_shards"]) == 10 and int(gauges["wrenfield_shards_given_up"]) == given_up, (
+        gauges
+    )
     group.must("export", "--skip-lost", f"{group.root}/rest.parquet")
 verdict(
     not works or rekey != 0,

@@ -89,8 +89,9 @@ def claim_network():
 
 
 def spread_for(sites):
-    """A plan's first line. Cases choose servers by their numbers, and so count on voters in the five nearest sites."""
-    return 'spread = "nearest"\n' if len(sites) > 5 and not Group.restorer else ""
+    """A plan's first line. Cases choose servers by their numbers, and so count on voters in the five nearest sites.
+    One that is given `wide` chooses them from the layout, and has the default."""
+    return 'spread = "nearest"\n' if len(sites) > 5 and not Group.restorer and "wide" not in sys.argv else ""
 
 
 class Group:

@@ -420,25 +420,6 @@ fn nor_do_any_reboots_beside_two_full_disks() {
     (1..=4).for_each(|count| black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)], count));
 }
 
-/// Bug 1400.
-#[test]
-fn reads_go_on_if_what_two_full_disks_have_missed_only_just_fits() {
-    let mut world = flushing_at(1 << 20, 1, 5, []);
-    world.is_reporting = false;
-    let full = [ServerId(4), ServerId(5)];
-    full.iter().for_each(|&id| make_full(&mut world, id));
-    let used = world.used_bytes(ServerId(1));
-    while world.used_bytes(ServerId(1)) < used + RESERVE_BYTES / 2 {
-        world.push_reports(0, 5);
-        world.run_until_acked(seconds(20));
-    }
-
-    world.inflict(Fault::Kill(ServerId(1)));
-
-    run_for(&mut world, seconds(10));
-    assert_eq!(world.readable(0).len() as u64, world.acked(0));
-}
-
 fn black_out_beside_full_disks(seed: u64, full: &[ServerId], rebooted: u16) {
     let mut world = flushing_at(1 << 20, seed, 5, []);
     full.iter().for_each(|&id| make_full(&mut world, id));
