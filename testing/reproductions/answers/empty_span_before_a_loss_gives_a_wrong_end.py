@@ -21,10 +21,14 @@ for _ in range(3):
     objects.append(set(Path(g.lake).rglob("*.parquet")))
 for lost in need(objects[1] - objects[0], "the second batch's object"):
     lost.unlink(missing_ok=True)
-need(g.query("van")[1], "a query to miss it")
-g.give_up_objects()
+for seq in range(10, 20):
+    while get(g, f"sessions/{session}/reports?from={seq}&limit=1")[0] == 502:
+        g.give_up_objects()
 
 since = silences[0]
-status, page = get(g, f"sessions/{session}/reports?since_ms={since}&until_ms={since + 100}")
+ask = lambda: get(g, f"sessions/{session}/reports?since_ms={since}&until_ms={since + 100}")
+while ask()[0] == 502:
+    g.give_up_objects()
+status, page = ask()
 need(status == 200 and not page["reports"], f"{status} {page}")
 verdict(page["end"] != 10, f"the first report beyond the span is number 10, and `end` is {page['end']}")

@@ -170,14 +170,15 @@ impl Reader {
     }
 
     /// Sends empty pages whose cursors are [`pinned`]. It needs no disk and no store.
-    fn pin_the_oldest(&mut self, oldest: Cursor) -> anyhow::Result<()> {
+    fn pin_the_oldest(&mut self, oldest: Cursor) -> anyhow::Result<Cursor> {
         // Until the shard says where history starts, any expiry counts.
         let strictest = pinned(oldest, &empty_page(oldest));
         self.pages.send(Ok(empty_page(strictest))).ok();
         let beyond_all = Cursor::new(oldest.shard, GroupTime(u64::MAX));
         let page = self.ask(|server| server.feed(beyond_all))?;
-        self.pages.send(Ok(empty_page(pinned(oldest, &page)))).ok();
-        Ok(())
+        let pin = pinned(oldest, &page);
+        self.pages.send(Ok(empty_page(pin))).ok();
+        Ok(pin)
     }
 
     fn read(&mut self, mut cursor: Cursor) -> anyhow::Result<()> {
@@ -206,9 +207,8 @@ impl Reader {
             };
             // Asking the group costs a second call, to check on the server first.
             let at_once = fetch(&self.group.last_to_answer());
-            if at_once.is_err() && cursor.wants_oldest() {
-                self.pin_the_oldest(cursor)?;
-            }
+            let must_wait = at_once.is_err() && cursor.wants_oldest();
+            let pin = must_wait.then(|| self.pin_the_oldest(cursor)).transpose()?;
             let page = match at_once.or_else(|_| self.ask(fetch)) {
                 Ok(Ok(page)) => page,
                 Err(error) => return Err(error),
@@ -221,6 +221,11 @@ impl Reader {
                     continue;
                 }
             };
+            // Some have expired while we waited, which the shard will say if it is asked from there.
+            if let Some(pin) = pin.filter(|it| *it != pinned(cursor, &page)) {
+                cursor = pin;
+                continue;
+            }
             if cursor.wants_oldest() && page.history_starts > WallTime(0) {
                 self.note_of_expiry.call_once(|| {
                     eprintln!("note: some reports have expired, so this begins with the oldest that are kept")

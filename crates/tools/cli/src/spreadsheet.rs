@@ -91,12 +91,12 @@ fn rows_of<const N: usize, T>(
         );
     }
     let places = places_in(&header, columns)?;
-    // A title such as `Name:,Acme` passes for the header, and then the wrong column would be read.
+    // A title such as `Name:,Acme` passes for the header, and a joined sheet may have its columns in another order.
     let has_it_elsewhere = |record: &StringRecord| {
         let mut cells = record.iter().enumerate();
         cells.any(|(place, cell)| Some(place) != places[0] && is_heading(cell, columns[0]))
     };
-    if let Some(rival) = below().take(MAX_ROWS_ABOVE_HEADER).find(has_it_elsewhere) {
+    if let Some(rival) = below().find(has_it_elsewhere) {
         bail!(
             "rows {} and {} both have a heading `{}`; delete the one that is not the header",
             number_of(&header),
@@ -243,6 +243,10 @@ mod tests {
             ),
             ("name,\"note\nvan,\n", "row 1: a cell begins with a quote"),
             ("Name:,Acme\nPlate,Name\nAB12,van\n", "rows 1 and 2 both"),
+            (
+                &format!("name,plate\n{}plate,name\n", "van,\n".repeat(30)),
+                "rows 1 and 32 both",
+            ),
             ("PK\x03\x04name", "save it as CSV"),
         ] {
             let said = read(file.as_bytes()).unwrap_err();

@@ -36,21 +36,26 @@ pub struct Without {
 }
 
 impl Without {
-    /// Waits for as long as it takes, and says what for.
     pub fn current(&self, authority: &Authority, group: &mut Group) -> anyhow::Result<Current> {
-        let mut said = String::new();
-        loop {
-            let news = match Current::take(authority, group, &self.servers) {
-                Err(error) if error.is::<Unheard>() => format!("waiting: {error}"),
-                outcome => return outcome,
-            };
-            if news != said {
-                eprintln!("{news}");
-                said = news;
-            }
-            group.move_on();
-            thread::sleep(RETRY_AFTER);
+        await_the_unheard(|| {
+            Current::take(authority, group, &self.servers).inspect_err(|_| group.move_on())
+        })
+    }
+}
+
+/// Repeats `attempt` for as long as it fails with [`Unheard`], and says what it waits for.
+pub fn await_the_unheard<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let mut said = String::new();
+    loop {
+        let news = match attempt() {
+            Err(error) if error.is::<Unheard>() => format!("waiting: {error}"),
+            outcome => return outcome,
+        };
+        if news != said {
+            eprintln!("{news}");
+            said = news;
         }
+        thread::sleep(RETRY_AFTER);
     }
 }
 

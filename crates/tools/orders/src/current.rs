@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fmt, ops::Deref};
 
-use directory::{LogId, ServerId};
+use directory::ServerId;
 
 use crate::{Folder, Servers, Survey, text};
 
@@ -13,7 +13,7 @@ pub struct Current(Survey);
 
 /// The servers that may know more than those that have answered. It may pass by itself.
 #[derive(Debug)]
-pub struct Unheard(Vec<ServerId>);
+pub struct Unheard(pub Vec<ServerId>);
 
 impl Current {
     /// Needs an answer from every server, but for those that the operator goes `without`. The control group's word is not
@@ -25,18 +25,8 @@ impl Current {
     ) -> anyhow::Result<Self> {
         let (mut survey, roster) = (Survey::take(folder, group)?, folder.roster()?);
         let is_a_member = |id: &ServerId| !roster.retired.contains(id) && !survey.has_removed(*id);
-        let layout = &survey.latest().layout;
         let mut unheard = BTreeSet::from_iter(roster.in_service().into_keys());
-        unheard.extend(
-            layout
-                .placement(LogId::Control)
-                .into_iter()
-                .flat_map(|it| &it.holders),
-        );
-        // A thief could list new ones faster than the operator can name them.
-        if without.is_empty() {
-            unheard.extend(layout.in_service().into_keys());
-        }
+        unheard.extend(survey.latest().layout.in_service().into_keys());
         unheard.retain(|id| is_a_member(id) && !survey.has_heard(*id));
         if !unheard.is_empty()
             && let Some((leader, confirmed)) = group.confirmed_directory()

@@ -13,8 +13,8 @@ use api::{
     vehicles::VehiclesQuery,
 };
 use authority::{Authority, Paths};
-use directory::{Credential, LogId, Statements};
-use orders::{Current, Members};
+use directory::{Credential, LogId, ServerId, Statements};
+use orders::{Current, Members, Unheard};
 use wire::SessionId;
 
 use super::{
@@ -122,7 +122,15 @@ impl Roll {
             Authority::check_roll(paths, &self.key, self.next.as_deref(), &seen)?;
             // Otherwise the last rollover must first be ended, which the folder will say.
             if (seen.root_number().checked_sub(1)).is_none_or(|it| seen.is_retired(it)) {
-                self.check_is_trusted(paths, &group, &latest)?;
+                // Once the folder has rolled, its other commands are refused until the group follows.
+                survey::await_the_unheard(|| {
+                    let latest = group.latest_directory()?;
+                    let silent = self.check_is_trusted(paths, &group, &latest)?;
+                    let may_go_on =
+                        silent.is_empty() || self.awaits_a_restore(paths).unwrap_or(true);
+                    ensure!(may_go_on, Unheard(silent));
+                    Ok(())
+                })?;
             }
         }
         let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
@@ -193,23 +201,25 @@ impl Roll {
     }
 
     /// A server reads its roots only as it starts. One that lacks the successor would refuse every new credential.
+    /// Returns the servers that did not say.
     fn check_is_trusted(
         &self,
         paths: &Paths,
         group: &Group,
         seen: &api::PublicDirectory,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<ServerId>> {
         if Authority::public_key_in(&self.key)? != seen.handshake_key.successor {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let mut servers = seen.layout.in_service();
         servers.retain(|id, _| !self.without.servers.contains(id));
         let visitor = group.showing(&Authority::visitor(paths, &self.key)?);
-        let mut answers = survey::ask_each(&visitor, &servers, |server| {
-            Ok(server
-                .health()
-                .is_err_and(|it| survey::distrusts_our_root(&it)))
+        let mut answers = survey::ask_each(&visitor, &servers, |server| match server.health() {
+            Err(error) if survey::distrusts_our_root(&error) => Ok(true),
+            Err(error @ api::Error::Unreachable { .. }) => Err(error),
+            _ => Ok(false),
         });
+        servers.retain(|id, _| !answers.contains_key(id));
         answers.retain(|_, distrusts| *distrusts);
         ensure!(
             answers.is_empty(),
@@ -218,7 +228,7 @@ impl Roll {
             text::servers(&Vec::from_iter(answers.into_keys())),
             paths.admin().join(api::credentials::ROOT_FILE).display()
         );
-        Ok(())
+        Ok(servers.into_keys().collect())
     }
 
     /// Whichever copy of the folder first made this roll had to retire the root before last.
