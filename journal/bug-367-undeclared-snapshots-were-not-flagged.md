@@ -8,3 +8,6 @@ The vehicle now [raises an alarm](vehicles-raise-alarms.md), which flags its ses
 
 Until then, snapshots from after the last footprint leave no witness: the disks and the store are just as a power cut at that moment would have left them.
 More footprints would shorten that minute, but only a write to the store before each ack would end it. `recent_snapshots_go_unnoticed.py` is the open case.
+
+That write would make every ack wait for the store, so a store that is down would stop the group, and the brief puts an ack on three servers and nothing else.
+A read cannot wait for its vehicle instead: one that is parked may never speak, and every honest power cut would then hide its reports. So what is left cannot be fixed.

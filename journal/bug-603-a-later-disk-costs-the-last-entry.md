@@ -1,6 +1,6 @@
 # Bug 603: a later disk costs the last entry of older snapshots
 
-Status: fixed. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
+Status: fixed wherever a source can tell. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
 
 Snapshots of all five running servers have a shard's last report, which was acknowledged. The group runs on, compacts, and has a blackout.
 A restore from the snapshots and one later disk often lost that report. The command said that the disks lacked some reports, and reads that needed them were refused, so no answer was wrong. It cost at most the last batch of each shard.
@@ -31,3 +31,7 @@ The first rule at first replaced the plain one, that a disk's own commit index c
 The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it. Its case `two` needs the first rule. It failed once in 17 runs, on a busy machine, and we did not learn why: either a leader changed, or the report had been acknowledged by the other three servers. It now waits until one of the two disks has every last report, and exempts none.
 
 The simulation's `last_batches.rs` changes the leader straight after the snapshots, at rest and during a move. Both tests fail without the terms. A third shows that an overruled batch stays out.
+
+**What is left cannot be fixed.** Take one snapshot from group version 1 whose last batch is not known to be committed, and a later backup. In one history the batch was committed. In another it was overruled, and the vehicle restarted and sent other bytes under that number.
+The two backups differ only in the session's running hash, which cannot be checked without the reports that are lost. So a restore that keeps the batch in the first history gives wrong bytes in the second.
+The same holds for a term that the state has forgotten. `known_issue_603_one_snapshot_from_before_the_upgrade_gives_its_last_batch` shows it.

@@ -4,7 +4,7 @@ Status: fixed as far as anything can know. Such a read is refused or flagged, bu
 
 The operator's clock, the store's and the new servers' are all behind the lost group's. The lost span ends at the new servers' first entry, so a read of a later, lost report was answered with nothing, and no error.
 
-The new group's inputs are then just those of a right restore at an earlier date. Only two things can ever tell it otherwise: a vehicle, and the mending of the clocks. So there is a rule for each, and a third for when neither has spoken.
+The new group's inputs are then just those of a right restore at an earlier date. Unless the store has a later footprint, only two things can ever tell it otherwise: a vehicle, and the mending of the clocks. So there is a rule for each, and a third for when neither has spoken.
 
 1. **A session's span stays open until its vehicle has reported.** That compares positions. A vehicle that lost reports raises an alarm before it saves another, and its answers are flagged from then on.
 2. **When the clocks step forwards, the span grows** to the date that they would now give the first entry. It still never shrinks. This changes how entries are applied, so it needs group version 2.
@@ -26,3 +26,6 @@ The cost is that a query by date of a parked vehicle needs `--skip-lost` until t
 What is left has no witness. Until the clocks step, the feed and exports exit 0 with the flag, and the table's `gaps` has the later dates only while alarms stand.
 
 `histories/restore_with_every_clock_slow.py` was answered short at three of its four steps without the first two rules. Its case `refusal` is expected to fail, and shows what is left.
+
+**A witness that we had missed.** `restore` compared its clock only with the backups, which are an hour apart and stop in a pause. Footprints are a minute apart, and go on. It now refuses a clock that is behind one of those too, as the case `footprints` shows.
+So while the store took writes, only the last minute's reports can be dated beyond the span.

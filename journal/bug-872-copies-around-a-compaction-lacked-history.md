@@ -1,6 +1,6 @@
 # Bug 872: three copies around a compaction lacked old history
 
-Status: fixed. Found by a tester of restores.
+Status: fixed wherever the pieces can be decoded. Found by a tester of restores.
 
 A restore from three sound copies lacked 60 of 180 reports from before the first.
 
@@ -12,3 +12,7 @@ A restore from three sound copies lacked 60 of 180 reports from before the first
 A purge between the copies can do the same. The command names that loss, and the guide now asks for all five disks, or for three of one moment.
 
 **Test.** `testing/reproductions/sources/copies_around_a_compaction.py`.
+
+That is no oversight in the decoder. Parity is linear in the bytes of the parts' files, and a compaction sorts and compresses the reports anew. Each byte of either parity is then one equation in two unknown bytes, and only that compression ties the two sets together.
+A backup's manifest has fingerprints and no reports. Keeping the small pieces after a compaction would only move the moment at which they go.
+The case `two-parities` is expected to fail.

@@ -68,6 +68,9 @@ class Judge:
             time_of, ("disaster", "restarted", "copied", "restored")
         )
         self.dates_step = any(e["kind"] == "every clock" for e in self.of["fault"])
+        # A blackout may add one step to the next, and a span outlasts a step by 10 s.
+        offsets = [2 * abs(e["offset"]) + 10 for e in self.of["fault"] if e["kind"] == "every clock"]
+        self.date_error_ms = 1000 * max(offsets, default=0)
         self.began, self.vans = events[0]["t1"], {e["v"]: e for e in self.of["enrolled"]}
         self.sent, self.acked, self.gone, self.dates, self.shift = (
             defaultdict(Rising),
@@ -695,6 +698,23 @@ class Judge:
         """Whether some answer gave a report of that vehicle's from the first history, dated between those times."""
         return any(key[:2] == (0, v) and after_ms < date < before_ms for key, date in self.dates.items())
 
+    def needless(self, e, v, ask, since, gap):
+        """Why a refusal after the restore cannot be right."""
+        saved_since = self.acked[1, v].at(e["t0"]) - self.base.get(v, 0) if v is not None else 0
+        if 0 < ask.get("last", 0) <= saved_since:
+            return "the new group saved all of those reports"
+        if any(self.restarted < it["t1"] for it in self.of["unsafe_recovery"]):
+            return None
+        # The last shard commits its first entry once the faults of a harried start have passed.
+        begun_ms = (
+            1000 * (self.of["healed"][0]["t1"] + 1) + self.date_error_ms if self.of["healed"] else NEVER
+        )
+        if gap["from"] > begun_ms:
+            return "the loss begins after the new group had begun"
+        if (v is None or saved_since > 0) and max(since or 0, gap["until"]) > begun_ms:
+            return "the loss runs on after the new group had begun"
+        return None
+
     def on_refused(self, e, h):
         if not e["status"]:
             return
@@ -717,11 +737,13 @@ class Judge:
                 ends = [it["t1"] for it in self.of["unsafe_recovery_ended"] if it["t0"] < e["t1"]]
                 if not self.dates_step and self.has_kept(v, gap["from"], gap["until"]):
                     ends = []  # A recovery's span begins after the last report that it kept.
-                if any(gap["until"] <= 1000 * it or self.dates_step for it in ends):
+                if any(gap["until"] <= 1000 * it + self.date_error_ms for it in ends):
                     return  # It asked for dates that an unsafe recovery may have lost.
             is_sure = v is not None and not {"since_ms", "until_ms", "last"} & set(ask)
             start = self.skip(h, v, ask.get("from", 0), e["t1"], expiry=True) if is_sure else 0
             stop = max(start + 1, min(ask.get("until", NEVER), start + ask.get("limit", NEVER)))
+            if h == 1 and (why := self.needless(e, v, ask, since, gap)):
+                self.fail("a restore refuses only what it may have lost", e, why)
             if h == 0 or is_sure and (stop <= self.survives[v] or ask.get("from", 0) >= self.base.get(v, 0)):
                 self.fail(
                     "acknowledged reports stay readable",

@@ -43,6 +43,7 @@ def main():
             "maintenance",
             "unsafe",
             "harry",
+            "booted",
             "region",
             "local",
             "alike",

@@ -8,6 +8,7 @@ import subprocess as sp
 import time
 from time import time as now
 
+from faults import PASSING_FAULTS
 from readers import Reader, Refused
 from stage import FAR_SITES
 from world import spawn
@@ -77,26 +78,59 @@ def lose_and_restore(stage, how):
         plan += f'[[server]]\nsite = "{site}"\n'
         plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
     open(f"{stage.root}/plan2.toml", "w").write(plan)
+    disks, has_removed_some = [f"{stage.root}/copy{it}" for it in old], not stage.members.issuperset(old)
+    if is_booted := how == "disks" and "booted" in stage.options.also:
+        disks = start_on_the_copies(stage, old)
     old_dir, g.dir, stage.members = g.dir, f"{stage.root}/group2", set()
     stores = [word for lake in stage.lakes for word in ("--from", lake)]
     if how == "disks":
-        stores += ["--trust-removed-disks", "--disk", *(f"{stage.root}/copy{it}" for it in old)]
+        stores += ["--trust-removed-disks"] * has_removed_some + ["--disk", *disks]
     restore(stage, "--old-dir", old_dir, *stores, "--plan", f"{stage.root}/plan2.toml")
     for folder in stage.world.stores():
         shutil.rmtree(folder)  # as the page says to
     stage.hand_out_credentials(old_dir)
     stage.join(*map(int, os.listdir(f"{g.dir}/servers")))
-    stage.record("restarted")
+    is_booted or stage.record("restarted")
     signal_clients(stage, signal.SIGCONT)
     stage.record("restoring")
     g.start(*sorted(stage.members))
-    stage.calm_since = now()
-    stage.insist("bootstrap")
+    bootstrap(stage)
     stage.find_store()
     stage.record("restored")
     stage.heal()
+    stage.record("healed")
     stage.must("the list fails after the restore", reader.listing)
     time.sleep(8)
+
+
+def start_on_the_copies(stage, servers):
+    """The judge takes any ack of theirs for a broken promise. Returns their disks."""
+    for server in servers:
+        shutil.rmtree(stage.g.data(server), ignore_errors=True)
+        sp.run(["cp", "-a", f"{stage.root}/copy{server}", stage.g.data(server)], check=True)
+    stage.record("restarted")
+    signal_clients(stage, signal.SIGCONT)
+    stage.g.start(*servers)
+    time.sleep(6)
+    stage.kill(*servers, reboot=True)
+    return list(map(stage.g.data, servers))
+
+
+def bootstrap(stage):
+    """If it is harried, the new servers and the store fail from the start."""
+    ends = now() + 25
+
+    def harry(n):
+        dice = random.Random(f"{stage.options.seed} {n}")
+        while now() < ends:
+            stage.fault(dice, PASSING_FAULTS)
+            time.sleep(dice.uniform(0, 3))
+
+    threads = [spawn(stage.record, harry, n) for n in range(2 * ("harry" in stage.options.also))]
+    stage.calm_since = ends + 12 if threads else now()
+    stage.insist("bootstrap")
+    for thread in threads:
+        thread.join()
 
 
 def signal_clients(stage, how):

@@ -3,9 +3,11 @@ must be refused or flagged at each step: before its van is heard, afterwards, an
 
 The old servers' clocks are put forward after the last backup, which stands for time that has passed.
 
-refusal: an export must be refused, and not only flagged, while the clocks are still slow. Nothing can know that they are."""
+refusal: an export must be refused, and not only flagged, while the clocks are still slow. Nothing can know that they are.
+footprints: the store keeps the footprints from after that backup, so the restore itself must be refused."""
 
 import json
+import shutil
 import sys
 import time
 
@@ -32,6 +34,12 @@ wait_for(
 )
 until = int((time.time() + SKEW_S + 5) * 1000)
 old.lose_every_disk()
+if "footprints" in sys.argv:
+    footprints = shutil.copytree(folder := f"{old.lake}/group-{old.id}/footprints", f"{old.root}/footprints")
+    old.remove_traces(old.lake, at_the_pause)
+    shutil.move(footprints, folder)
+    said = Restored(old).said
+    verdict(not is_refused(said, "--trust-clock"), f"the restore exits {said.returncode}")
 old.remove_traces(old.lake, at_the_pause)
 
 new = Restored(old)

@@ -37,6 +37,9 @@ class Moment:
 
 
 class History(Group):
+    # A blackout is a lost span, which begins at the last entry before it.
+    doubted_from_ms = float("inf")
+
     def begin(self, rng):
         self.found().with_archive("1day")
         self.rng, self.vans, self.sent, self.moments = rng, one_van_a_part(self), [], []
@@ -118,8 +121,13 @@ class History(Group):
             self.copy_the_rest(moment)
             is_cold and self.power_off(*moment.servers)
         if is_cold:
+            self.doubt_the_last_reports()
             self.start(*moment.servers)
             self.await_health()
+
+    def doubt_the_last_reports(self):
+        last = {it.van: it.since_ms for it in self.sent}
+        self.doubted_from_ms = min(self.doubted_from_ms, *last.values())
 
     def copy_cold(self):
         self.snapshot(is_cold=True)
@@ -144,6 +152,7 @@ class History(Group):
 
     def begin_a_recovery(self, has_cut):
         """Two servers fall behind, and the other three are copied and then lost. No server is added, so it cannot end."""
+        self.doubt_the_last_reports()
         self.kill(4, 5)
         self.report_all()
         self.snapshot()

@@ -24,6 +24,7 @@ from rig import flip
 
 # A server keeps its offset while its clock is within 250 ms.
 DATE_ERROR_MS = 300
+LOSSES = "store lacks|disks lack|are garbled|No backup or disk"
 seed, restores = map(int, sys.argv[1:3])
 rng = random.Random(seed)
 
@@ -80,8 +81,8 @@ def read_all(van):
     return found
 
 
-def judge_answers(kept):
-    """Yields what the new group answers wrongly, and adds to `kept` what it gives."""
+def judge_answers(kept, is_whole):
+    """Yields what the new group answers wrongly, and adds to `kept` what it gives. It `is_whole` if its sources were."""
     for van in group.vans:
         sent, found = [it for it in group.sent if it.van == van], read_all(van)
         kept |= {it for _, it in found}
@@ -94,6 +95,8 @@ def judge_answers(kept):
             wanted = {it.payload for it in sent if it.since_ms == since}
             span = "--since", since - DATE_ERROR_MS, "--until", until + DATE_ERROR_MS
             lines, error = group.query(van, *span)
+            if error and is_whole and until + DATE_ERROR_MS < min(group.doubted_from_ms, sent[-1].since_ms):
+                yield f"a query of {van} by date is refused, though nothing is lost: {error}"
             if not error and wanted - set(lines):
                 yield f"a query of {van} by date is short, from report {[it.since_ms for it in sent].index(since)}"
     done = group.run("export", out := f"{group.dir}/export.parquet", "--skip-lost")
@@ -112,15 +115,16 @@ def judge(folder):
     if done.returncode:
         return [f"it failed: {said}"]
     start(group.dir)
-    wrongs = list(judge_answers(kept))
+    wrongs = list(
+        judge_answers(kept, len(surely) == len(group.sent) and not re.search(f"gap|{LOSSES}", said))
+    )
     group.power_off(*group.servers)
     by_van = ([it.payload in kept for it in group.sent if it.van == van] for van in group.vans)
     has_a_hole = any(it != sorted(it, reverse=True) for it in by_van)
     lacking = [(nth, it.van) for nth, it in enumerate(group.sent) if it.payload in surely - kept]
     faults = {
         f"it lacks reports {lacking}, which its sources have": lacking,
-        "it names no loss": has_a_hole
-        and not re.search("store lacks|disks lack|are garbled|No backup or disk", said),
+        "it names no loss": has_a_hole and not re.search(LOSSES, said),
         "it advises wiping its sources": has_a_hole and "wipe the old disks" in said,
     }
     wrongs += [what for what, is_so in faults.items() if is_so]

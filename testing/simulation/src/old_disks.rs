@@ -16,6 +16,24 @@ use crate::{
 #[derive(Clone)]
 pub struct CopiedDisk(pub(crate) Image);
 
+impl CopiedDisk {
+    /// As if its `log/` had been copied when `other` was, which is of the same server.
+    #[must_use]
+    pub fn with_the_log_of(&self, other: &Self) -> Self {
+        let mut image = self.0.clone();
+        let tree = &mut image.tree;
+        tree.remove("log")
+            .and_then(|()| tree.create_folders("log"))
+            .unwrap();
+        for (path, file) in other.0.tree.files_under("log") {
+            let inode = tree.create_file(&path).unwrap();
+            *tree.file_mut(inode).unwrap() = file.clone();
+        }
+        image.is_of_two_moments = true;
+        Self(image)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct OldDisks {
     pub stopped: Vec<StoppedDisk>,
@@ -44,13 +62,18 @@ impl World {
         let records = old.stopped.iter().filter_map(|it| it.record.as_ref());
         let latest = records.max_by_key(|it| it.recency());
         for (number, disk) in old.stopped.iter().enumerate() {
+            let may_have_a_gap = disks[number].0.is_of_two_moments;
             let contents = disk.replay(
                 number,
                 latest.expect("some disk has a directory"),
                 &disk.log_folder(),
             );
             let contents = contents.unwrap();
-            assert!(contents.damaged.is_empty(), "{:?}", contents.damaged);
+            assert!(
+                may_have_a_gap || contents.damaged.is_empty(),
+                "{:?}",
+                contents.damaged
+            );
             old.shards.extend(contents.shards);
         }
         old

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use directory::{Archive, LogId, ServerId};
+use directory::{Archive, GroupVersion, LogId, ServerId};
 use wrenfield_simulation::{CopiedDisk, Fault, OnDisk, Shape, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Vehicle 0 has two reports. The store gets backups, but no reports.
 fn group(seed: u64) -> (World, LogId) {
-    let mut world = World::new(seed, Shape::calm(3, 2, 1));
+    group_of(seed, Shape::calm(3, 2, 1))
+}
+
+fn group_of(seed: u64, shape: Shape) -> (World, LogId) {
+    let mut world = World::new(seed, shape);
     world.set_archive(Archive::new("lake".into(), 86_400));
     world.run_until_whole(TIMEOUT);
     (0..2).for_each(|_| report(&mut world));
@@ -59,6 +63,34 @@ fn one_snapshot_gives_its_last_batch_though_the_leader_changed_straight_afterwar
     world.inflict(Fault::Restart(leader, OnDisk::Kept));
 
     assert_eq!(restore(&mut world, &disks), [0, 1, 2]);
+}
+
+/// Group version 1 records nothing that tells this from the overruled batch below.
+#[test]
+#[should_panic(expected = "the last batch is lost")]
+fn known_issue_603_one_snapshot_from_before_the_upgrade_gives_its_last_batch() {
+    let shape = Shape {
+        founded_on: GroupVersion::V1,
+        ..Shape::calm(3, 2, 1)
+    };
+    let (mut world, log) = group_of(1, shape);
+    let leader = world.leader_of(log).unwrap();
+    report(&mut world);
+    let disks = snapshots_of(&world, &[leader]);
+    world.inflict(Fault::Restart(leader, OnDisk::Kept));
+    for id in world.servers() {
+        world.run_until_whole(TIMEOUT);
+        world.inflict(Fault::Install(id, GroupVersion::CURRENT));
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    world.run_until_whole(TIMEOUT);
+    assert!(world.finalise());
+    world.run_until_commands_are_done();
+    world.run_until_whole(TIMEOUT);
+
+    let left = restore(&mut world, &disks);
+    assert_ne!(left, [0, 1], "the last batch is lost");
+    assert_eq!(left, [0, 1, 2]);
 }
 
 #[test]

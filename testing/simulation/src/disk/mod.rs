@@ -113,6 +113,8 @@ pub(crate) struct Image {
     pub is_log_damaged: bool,
     /// How many times its files have been copied one by one. A copy of the whole image is a snapshot, and does not count.
     pub copies: u32,
+    /// Its log was copied at one, and the rest at another.
+    pub is_of_two_moments: bool,
 }
 
 pub(crate) struct State {

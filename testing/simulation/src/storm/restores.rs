@@ -6,6 +6,8 @@
 //! store may have lost what it took after the first copy, and the servers may have been booted on the second.
 //! Snapshots must then be noticed before anybody declares them, and no mere blackout may be taken for them.
 //!
+//! In some storms a restore also gets slow copies, which have the log of one moment and the rest of another.
+//!
 //! An [`Upheaval`] may come between a group's two copies, so that they are of different servers.
 
 use std::time::Duration;
@@ -48,8 +50,10 @@ pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Tra
     let mut world = World::new(seed, shape);
     world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed % 3) as usize]));
     world.run_until_whole(WHOLE_WITHIN);
+    let mut kept = Vec::new();
     for upheaval in upheavals {
-        lose_and_restore(&mut world, &mut rng, upheaval);
+        let has_slow_copies = seed % 8 >= 5;
+        kept = lose_and_restore(&mut world, &mut rng, upheaval, has_slow_copies, &kept);
     }
     spell_without_a_copy(&mut world, &mut rng);
 
@@ -57,6 +61,7 @@ pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Tra
     world.run_for(Duration::from_secs(120));
     let acked = |world: &World| Vec::from_iter((0..world.fleet.len()).map(|it| world.acked(it)));
     let before = (acked(&world), readable(&mut world));
+    assert_still_has(&world, &before.1, &kept);
     let new = world.restore_from(world.backups());
     let old = format!("group-{:016x}", world.directory().group);
     world.start_new_group(new);
@@ -102,7 +107,26 @@ pub(super) fn readable(world: &mut World) -> Vec<Vec<u64>> {
     Vec::from_iter((0..world.fleet.len()).map(|it| world.readable(it)))
 }
 
-fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng, upheaval: Option<Upheaval>) {
+/// Audits begin after a session's last lost report, so this answers for those that the last restore `kept` before it.
+fn assert_still_has(world: &World, readable: &[Vec<u64>], kept: &[Vec<u64>]) {
+    for (vehicle, (readable, kept)) in readable.iter().zip(kept).enumerate() {
+        let erased = world.promises.erasable(world.session_of(vehicle));
+        let gone = (kept.iter()).find(|it| **it >= erased && readable.binary_search(it).is_err());
+        assert_eq!(
+            gone, None,
+            "vehicle {vehicle} has since lost a report that its restore kept"
+        );
+    }
+}
+
+/// Returns each vehicle's reports that are left. It had those that were `kept` by the last restore.
+fn lose_and_restore(
+    world: &mut World,
+    rng: &mut ChaCha8Rng,
+    upheaval: Option<Upheaval>,
+    has_slow_copies: bool,
+    kept: &[Vec<u64>],
+) -> Vec<Vec<u64>> {
     let vehicles = 0..world.fleet.len();
     let (first, archived) = spell(world, rng);
     let aftermath = upheaval.map(|it| it.befall(world, rng)).unwrap_or_default();
@@ -110,6 +134,11 @@ fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng, upheaval: Option<Up
     spell_without_a_copy(world, rng);
     let had = Vec::from_iter(vehicles.clone().map(|it| world.readable(it)));
     let (mut disks, mut covered) = (world.snapshots(), vec![u64::MAX; vehicles.len()]);
+    assert_still_has(world, &had, kept);
+    let pairs = (first.disks.iter().zip(&second.disks)).filter(|_| upheaval.is_none());
+    let pairs = pairs.chain(disks.iter().zip(&second.disks));
+    let pairs = pairs.filter(|_| has_slow_copies && rng.random());
+    let slow_copies = Vec::from_iter(pairs.map(|(rest, log)| rest.with_the_log_of(log)));
     let uses_the_first = rng.random_bool(0.7);
     if rng.random_bool(0.7) {
         disks.retain(|_| rng.random_bool(0.3));
@@ -135,12 +164,14 @@ fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng, upheaval: Option<Up
             }
         }
     }
-    disks.extend(aftermath.lost_disks);
+    disks.extend(aftermath.lost_disks.into_iter().chain(slow_copies));
     let old = format!("group-{:016x}", world.directory().group);
     world.restore_from_disks(&disks);
     start_without(world, &old);
+    let mut all_left = Vec::new();
     for vehicle in vehicles {
         let (mut left, had) = (world.readable(vehicle), &had[vehicle]);
+        all_left.push(left.clone());
         audit_after_losses(world, vehicle, &left);
         // Earlier disks may bring back what an unsafe recovery gave up, unless that has been erased since.
         let erased = world.promises.erasable(world.session_of(vehicle));
@@ -153,6 +184,7 @@ fn lose_and_restore(world: &mut World, rng: &mut ChaCha8Rng, upheaval: Option<Up
         );
     }
     settle(world);
+    all_left
 }
 
 /// From now on, audits begin after the last report that is not `left`.

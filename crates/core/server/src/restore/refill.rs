@@ -153,11 +153,13 @@ impl Refill {
                     .filter(|it| it.positions.contains(&from)),
             );
             fitting.sort_by_key(|it| {
-                let is_unlisted = matches!(it.place, Place::Upload { .. });
-                (
-                    is_unlisted,
-                    std::cmp::Reverse(it.positions.end.min(positions.end)),
-                )
+                // The surest first, for an edge may be a millisecond out in the others.
+                let rank = match it.place {
+                    Place::Segment { .. } | Place::Store(_) => 0,
+                    Place::Log(_) => 1,
+                    Place::Upload { .. } => 2,
+                };
+                (rank, std::cmp::Reverse(it.positions.end.min(positions.end)))
             });
             let mut tries = fitting.into_iter();
             let Some((end, next)) =

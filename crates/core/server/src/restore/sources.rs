@@ -128,13 +128,15 @@ fn merge_one(
     let state = State::at(&base.checkpoint);
     let (before, base_end) = (base.checkpoint.clone(), super::last_entry(&base));
     let last = chosen.map_or(base_end, Replayed::last);
-    let is_a_fork = |tail: &Tail| {
-        let has_parted = |it: &State| parting(it, &state).is_some_and(|at| at <= it.time);
-        (tail.earlier.iter()).any(|it| it.stage != Stage::Importing && has_parted(it))
+    let forked_at = |tail: &Tail| {
+        let earlier = tail
+            .earlier
+            .as_ref()
+            .filter(|it| it.stage != Stage::Importing)?;
+        parting(earlier, &state).filter(|at| *at <= earlier.time)
     };
-    let own_tails = || tails.iter().filter(|it| !is_a_fork(it));
     let mut end = last;
-    let (later, gaps): (Vec<_>, Vec<_>) = own_tails()
+    let (later, gaps): (Vec<_>, Vec<_>) = (tails.iter().filter(|it| forked_at(it).is_none()))
         .filter_map(|it| it.extend(&mut base, &mut end))
         .unzip();
     let mut restored = super::read(&base);
@@ -221,7 +223,9 @@ fn merge_one(
         ends.insert(end);
         holdings.extend(holdings_of(replica, &state, end));
     }
-    let earlier = own_tails().filter_map(|it| it.holding((&state, last), &commits, replicas));
+    let earlier = tails
+        .iter()
+        .filter_map(|it| it.holding((&state, last), forked_at(it), &commits, replicas));
     for holding in earlier.chain(later) {
         ends.insert(holding.positions.end);
         holdings.push(holding);

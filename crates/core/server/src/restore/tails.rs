@@ -146,6 +146,7 @@ impl Tail {
     pub(super) fn holding(
         &self,
         (base, last): (&State, Milestone),
+        forked_at: Option<GroupTime>,
         commits: &[(Milestone, GroupTime)],
         replicas: &[Replayed],
     ) -> Option<Holding> {
@@ -153,7 +154,8 @@ impl Tail {
             return None;
         }
         let within = self.entries.len() - self.beyond(base, last).len();
-        let entries = as_applied(&self.entries[..within], base, replicas);
+        let ends = segment_ends(base, replicas);
+        let entries = as_applied(&self.entries[..within], &ends);
         // If it has the entry that ends one of the base's blackouts, it went through that too.
         let ends_a_break = |it: &&Drafted| base.line_ends_after(GroupTime(it.time.0 - 1)).is_none();
         let starts = entries
@@ -163,6 +165,7 @@ impl Tail {
         let limit = starts
             .filter_map(|it| base.line_ends_after(it.time))
             .max()?;
+        let limit = forked_at.map_or(limit, |it| it.min(limit));
         let joins = self.joins(base, last).is_some();
         let is_in_the_base = |&Drafted { at, time, .. }: &Drafted| {
             let follows_it = |&(last, limit): &(Milestone, GroupTime)| {
@@ -174,13 +177,7 @@ impl Tail {
         let (kept, rest) = entries.split_at(entries.iter().rposition(is_in_the_base)? + 1);
         let end = after(kept.last()?.time).min(after(base.time));
         let end = rest.first().map_or(end, |it| it.time.min(end));
-        // Flushes that are joined no longer say where it begins.
-        let (first, timeline) = (kept[0].time, &base.timeline);
-        let flush = timeline.flush_at(first);
-        let start = match flush == base.manifest.flushes() || timeline.knows_start_of(flush + 1) {
-            true => timeline.start_of(flush),
-            false => first,
-        };
+        let start = start_of(kept, base, &ends);
         Some(Holding {
             positions: start..end,
             place: Place::Log(kept.iter().map(|it| it.bytes.clone()).collect()),
@@ -227,14 +224,40 @@ impl Tail {
     }
 }
 
-/// With the times that [`State::apply`] gave them. An entry that follows a flush within its millisecond is moved to the
-/// next. That matters only where some source's segment ends, and that source says which entry ended it.
-fn as_applied(entries: &[Drafted], base: &State, replicas: &[Replayed]) -> Vec<Drafted> {
+/// Where each source's segments end, with the index of the entry that ended each, in order.
+fn segment_ends(base: &State, replicas: &[Replayed]) -> Vec<(GroupTime, u64)> {
     let listed = base.manifest.segments().iter();
     let listed = listed.map(|it| (base.timeline.end_of(it.id.last), it.last_index));
     let on_disks = replicas.iter().flat_map(|it| &it.segments);
     let mut ends = Vec::from_iter(listed.chain(on_disks.map(|it| (it.1.end, it.0.last_index))));
     ends.sort_unstable();
+    ends
+}
+
+/// The position from which `entries`, the first of which follows a flush, have every report.
+fn start_of(entries: &[Drafted], base: &State, ends: &[(GroupTime, u64)]) -> GroupTime {
+    let (first, timeline) = (entries[0].time, &base.timeline);
+    let mut at_first = entries.iter().take_while(|it| it.time == first);
+    let first = match at_first.any(|it| has_reports(&it.bytes)) {
+        true => first,
+        false => after(first),
+    };
+    let flush = timeline.flush_at(first);
+    // Its flush may have been joined to others. Or one ended in its millisecond, and nothing says on which side of it.
+    let is_in_doubt = flush < base.manifest.flushes()
+        && (!timeline.knows_start_of(flush + 1)
+            || timeline.end_of(flush) == after(first)
+                && ends.iter().all(|it| it.0 != after(first)));
+    if is_in_doubt {
+        first
+    } else {
+        timeline.start_of(flush)
+    }
+}
+
+/// With the times that [`State::apply`] gave them. An entry that follows a flush within its millisecond is moved to the
+/// next. That matters only at the `ends` of sources' segments.
+fn as_applied(entries: &[Drafted], ends: &[(GroupTime, u64)]) -> Vec<Drafted> {
     let (mut time, mut last_offset) = (GroupTime(0), None);
     let apply = |entry: &Drafted| {
         let offset = Records::of(&entry.bytes).expect("it is readable").offset;

@@ -9,9 +9,9 @@
 use std::sync::Arc;
 
 use archive::{Error, Store};
-use directory::{Directory, Trust};
+use directory::{Directory, Roots, Trust};
 use host::time::Instant;
-use keys::StoreTag;
+use keys::{GroupTime, SeriesRank, StoreTag};
 use server::{Done, Footprint, Footprinted, LogOutline};
 use wire::ShardId;
 
@@ -107,7 +107,27 @@ fn leave(
 }
 
 fn folder(directory: &Directory, shard: ShardId) -> String {
-    format!("group-{:016x}/footprints/{shard}", directory.group)
+    folder_of(directory.group, shard)
+}
+
+fn folder_of(group: u64, shard: ShardId) -> String {
+    format!("group-{group:016x}/footprints/{shard}")
+}
+
+/// The latest position that any of a shard's footprints shows, for a restore.
+pub fn last_position(
+    store: &Store,
+    group: (u64, &Roots),
+    shard: ShardId,
+) -> Result<Option<GroupTime>, Error> {
+    let (folder, mut last) = (folder_of(group.0, shard), None);
+    for name in store.names(&folder)?.into_iter().filter(|it| is_a_name(it)) {
+        match Found::read(store, group, Default::default(), format!("{folder}/{name}")) {
+            Err(Error::Missing(_)) => {}
+            found => last = last.max(found?.footprint.map(|it| it.position)),
+        }
+    }
+    Ok(last)
 }
 
 /// Whatever else is in the folder is not ours to read, or to delete.
@@ -118,9 +138,11 @@ fn is_a_name(name: &str) -> bool {
 impl Folder {
     pub fn read(store: &Store, directory: &Directory, shard: ShardId) -> Result<Self, Error> {
         let folder = folder(directory, shard);
+        let ours = (directory.group, &directory.roots());
         let read = || {
             let names = store.names(&folder)?.into_iter().filter(|it| is_a_name(it));
-            let found = names.map(|name| Found::read(store, directory, format!("{folder}/{name}")));
+            let found = names
+                .map(|name| Found::read(store, ours, directory.cure(), format!("{folder}/{name}")));
             found.collect::<Result<_, _>>().map(Self)
         };
         match read() {
@@ -153,16 +175,20 @@ impl Folder {
 }
 
 impl Found {
-    fn read(store: &Store, directory: &Directory, path: String) -> Result<Self, Error> {
+    fn read(
+        store: &Store,
+        ours: (u64, &Roots),
+        cure: SeriesRank,
+        path: String,
+    ) -> Result<Self, Error> {
         let tagged = checksummed::decode::<(StoreTag, Vec<u8>)>(&store.read_whole(&path)?).ok();
-        let ours = (directory.group, &directory.roots());
         let (tag, bytes) =
             (tagged.filter(|(tag, bytes)| is_genuine(tag, ours, KIND, bytes))).unzip();
         let written = bytes.and_then(|it| postcard::from_bytes::<(String, Footprint)>(&it).ok());
         let key = tag.as_ref().map(|it| &it.certificate);
         Ok(Self {
             footprint: written.filter(|it| it.0 == path).map(|it| it.1),
-            is_current: Trust::of(key, directory.cure()) == Trust::Current,
+            is_current: Trust::of(key, cure) == Trust::Current,
             root_number: key.map(|it| it.id().root_number()),
             path,
         })

@@ -9,7 +9,7 @@ pub mod copies;
 mod earlier_backups;
 mod earlier_versions;
 mod fence;
-mod footprints;
+pub(crate) mod footprints;
 pub mod indexes;
 mod inspect;
 mod last_backup;

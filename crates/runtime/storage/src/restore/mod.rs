@@ -14,7 +14,8 @@ use std::{
 };
 
 use archive::{Error, Store};
-use directory::{LogId, Object, PieceId, Pieces, Segment};
+use directory::{LogId, Object, PieceId, Pieces, Roots, Segment};
+use keys::{ClockOffset, WallTime};
 use segments::{create_folder, sync_folder};
 use server::{
     Backup, Checkpoint,
@@ -31,7 +32,7 @@ pub use self::{
 };
 use crate::{
     DataDir, Failure,
-    archive::{copies, vouchers},
+    archive::{copies, footprints, vouchers},
     backups,
     disk::{
         checkpoint_files::{CHECKPOINT, CheckpointFiles},
@@ -261,6 +262,13 @@ pub fn salvage(
             }
         }
     }
+}
+
+/// The date until which the store shows a shard to have run. Its footprints are far more frequent than its backups.
+pub fn last_seen(store: &Store, roots: &Roots, base: &Backup) -> Result<WallTime, Error> {
+    let last = footprints::last_position(store, (base.group.id, roots), base.shard)?;
+    let offset = ClockOffset::between(base.rank.time, base.date);
+    Ok(offset.date_at(base.rank.time.max(last.unwrap_or_default())))
 }
 
 /// Whether any server of a restored `group` has led a shard, as far as its store shows.

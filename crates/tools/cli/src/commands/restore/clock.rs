@@ -16,7 +16,7 @@ pub(super) fn agreed_date<'a>(
     args: &Restore,
     stores: impl Iterator<Item = &'a Source>,
     new_group: u64,
-    last_backup: WallTime,
+    last_seen: WallTime,
 ) -> anyhow::Result<WallTime> {
     if args.trust_clock {
         return Ok(now());
@@ -29,10 +29,13 @@ pub(super) fn agreed_date<'a>(
         )
     };
     ensure!(
-        last_backup.since(now()) <= MAX_SKEW,
-        doubt(format!("there is a backup from {}", date(last_backup)))
+        last_seen.since(now()) <= MAX_SKEW,
+        doubt(format!(
+            "there is a backup or a footprint from {}",
+            date(last_seen)
+        ))
     );
-    let mut latest = last_backup;
+    let mut latest = last_seen;
     for source in stores {
         let (url, before) = (&source.url, now());
         let its =

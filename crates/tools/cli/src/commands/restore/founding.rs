@@ -145,9 +145,17 @@ pub(super) fn run(
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let new_id = draft.founding.group;
-    let last_backup = survey.backups().map(|it| it.date).max().unwrap_or_default();
+    let bases = survey.shards.iter().map(|(id, it)| (*id, it));
+    let last_seen = for_each(bases.collect(), |_, it| {
+        Ok(storage::restore::last_seen(
+            &it.store.store,
+            &survey.tags.roots,
+            &it.backup,
+        )?)
+    })?;
+    let last_seen = last_seen.into_values().max().unwrap_or_default();
     let agreed_date =
-        || super::clock::agreed_date(args, stores.values().copied(), new_id, last_backup);
+        || super::clock::agreed_date(args, stores.values().copied(), new_id, last_seen);
     agreed_date()?;
     let salvage = history::gather(&survey, from, Some(new_id))?;
     // A backup may have been replaced meanwhile.
