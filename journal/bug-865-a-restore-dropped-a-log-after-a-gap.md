@@ -1,6 +1,6 @@
 # Bug 865: a restore dropped a log after a gap
 
-Status: fixed. Found by a tester of restores. Revoked vans were served, and reports that every log had were lost.
+Status: fixed for reports. [Bug 1444](bug-1444-a-restore-drops-commands-after-a-gap.md) is the same for commands. Found by a tester of restores. Revoked vans were served, and reports that every log had were lost.
 
 **Cause.** A running server flushed after its `shards/` was copied, and before its `log/` was. That log began after its checkpoint ended, and gave no entries. At first it was not even called damage.
 

@@ -14,14 +14,17 @@ need(group.report("van", copied := noise(5), patience=120), "no ack")
 group.take_cold_copy()
 need(group.report("van", noise(5), patience=120), "no ack")
 group.with_archive("1s").await_archived()
-objects = lambda: sorted(glob.glob(f"{group.lake}/group-*/shard-0/*.parquet"), key=os.path.getsize)
-old = objects()[-1]
+objects = lambda: glob.glob(f"{group.lake}/group-*/shard-0/*.parquet")
 group.with_archive("1day")
 need(group.report("van", later := noise(2000), patience=120), "no ack")
 group.with_archive("1s").await_archived()
 group.stop()
-os.remove(old)
-flip(objects()[-1], os.path.getsize(objects()[-1]) // 4)
+# A change of leader may have left a second upload of either.
+for path in objects():
+    if (size := os.path.getsize(path)) > 1_000_000:
+        flip(path, size // 4)
+    elif os.path.basename(path).startswith("0000000000-"):
+        os.remove(path)
 
 done = group.must_restore(disks=[f"{group.root}/copy{it}" for it in group.copied])
 left, error = group.query("van", "--skip-lost")

@@ -11,7 +11,10 @@ use keys::{GroupTime, WallTime};
 use wire::SessionId;
 
 use super::replay::local_segments;
-use crate::{Backup, shard::state::State};
+use crate::{
+    Backup,
+    shard::state::{State, restore::Erased},
+};
 
 /// What the disks can give of the reports that the store lacks.
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub struct Refill {
     pub(super) partings: BTreeMap<usize, GroupTime>,
     /// The disks that have gone on beyond that.
     pub(super) forks: BTreeSet<usize>,
+    /// Other sources' erasures.
+    pub(super) erased: Vec<Erased>,
     pub(super) holdings: Vec<Holding>,
     /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
     pub ended: Vec<SessionId>,

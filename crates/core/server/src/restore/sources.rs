@@ -235,6 +235,7 @@ fn merge_one(
         // Snapshots of a running group may end within a millisecond.
         restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
     }
+    let erased = std::mem::take(&mut restored.erasures_taken);
     (base.checkpoint, base.tag) = (restored.into_checkpoint(), None);
     for replica in replicas {
         let log_number = |it: &GroupRecord| it.layout.shards.get(&shard).map(|it| it.log_number);
@@ -249,6 +250,7 @@ fn merge_one(
         Refill {
             ends,
             partings,
+            erased,
             forks,
             holdings,
             ended,

@@ -151,6 +151,9 @@ impl Refill {
         }
         if !last.is_empty() {
             base.checkpoint = count_up_to(&base.checkpoint, &last);
+            let mut restored = super::read(base);
+            self.erased.iter().for_each(|it| restored.erase(it));
+            base.checkpoint = restored.into_checkpoint();
             self.gap_from.get_or_insert(base.date);
             let State { time, calendar, .. } = State::at(&base.checkpoint);
             (base.rank.time, base.date) = (time, calendar.date_of(time));

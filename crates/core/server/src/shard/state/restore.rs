@@ -30,6 +30,7 @@ use super::{
 use crate::Flush;
 
 /// The furthest that any of some erasures goes in each session's reports, and how far each goes in its mail.
+#[derive(Clone)]
 pub(crate) struct Erased(BTreeMap<SessionId, (u64, Vec<MailBound>)>);
 
 impl FromIterator<(SessionId, u64, MailBound)> for Erased {
@@ -53,6 +54,8 @@ pub(crate) struct Restored {
     last: Milestone,
     /// The parts and positions of the segments that no source has sound, and of all that its ancestors have lost.
     newly_lost: Vec<(Pieces, Range<GroupTime>)>,
+    /// As they were given. Each holds only for the reports that are counted so far.
+    pub erasures_taken: Vec<Erased>,
     /// For a child that is made from a closed parent: a position that is no later than the split.
     split_at: Option<GroupTime>,
 }
@@ -64,6 +67,7 @@ impl Restored {
             state: State::new(root),
             checkpoint: Checkpoint::default(),
             newly_lost: Vec::new(),
+            erasures_taken: Vec::new(),
             split_at: None,
             last: Milestone::default(),
         }
@@ -74,6 +78,7 @@ impl Restored {
             state: State::at(checkpoint),
             checkpoint: checkpoint.clone(),
             newly_lost: Vec::new(),
+            erasures_taken: Vec::new(),
             split_at: None,
             last,
         }
@@ -118,6 +123,7 @@ impl Restored {
                 ..self.checkpoint.clone()
             },
             newly_lost: Vec::new(),
+            erasures_taken: Vec::new(),
             // A parent's time goes on after it has closed, and nothing records when that was.
             split_at: (self.state.stage.children())
                 .map(|_| self.state.reports_end().min(self.state.time))
@@ -151,6 +157,7 @@ impl Restored {
 
     /// Takes on those of `erased` that are of its sessions, and has any that were new to it purged at once.
     pub fn erase(&mut self, erased: &Erased) {
+        self.erasures_taken.push(erased.clone());
         let known = self.state.manifest.erasures.count();
         for (session, position) in super::positions_at(&self.checkpoint) {
             let Some(&(below, ref mail)) = erased.0.get(&session) else {
