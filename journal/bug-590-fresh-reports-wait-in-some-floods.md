@@ -1,6 +1,6 @@
 # Bug 590: fresh reports wait in some floods
 
-Status: open only for links that have just narrowed, or on which large reads come from many servers. Three causes are fixed. Found by the storms. It costs time only.
+Status: open only for links that have just narrowed, or on which large reads come from many servers. Three causes are fixed, and the fourth has a patch. Found by the storms. It costs time only.
 
 Two storms in five end with a flood of backlogs, on links that have three to seven times what they need. Fresh reports may wait 2 s more than twice their longest wait before it.
 Of the 160 such seeds from 40 to 439, two missed that: seed 206 by 2.66 s against 2.39, and seed 221 by 3.51 s against 2.69.
@@ -40,11 +40,38 @@ A cold leader still answers 1,500 queries in 200 ms. None of this was timed on r
 **A burst was an excuse for too long.** The change moved a page to just before the fault in two tests of slow servers, and both failed: the burst excused the server's lag for most of a second, though the link had carried it at once.
 A round trip to another site that begins after a burst, and meets no queue, now ends that excuse.
 
-## What is left
+## The fourth cause: nothing limited all flows together
 
-Links that narrow at once meet flows that still have the credit of wide ones, as in the storms' floods. With 20 servers, reports then waited 2.6 s on links of 2 Mbit/s.
-`known_issue_590_nor_do_they_wait_if_the_links_have_only_just_narrowed`, in `simulation/tests/flow.rs`, shows that. Each flow may also always have one part out, so enough readers fill any link.
+Links that narrowed met flows that still had the credit of wide ones, as in storm 361 at `1383acf2`. Each flow could also always have one part out, so enough readers filled any link.
 
-Storm 361 at `1383acf2` is such a case. It passes now only because a later change has shifted its events. Its worst wait is 2.9 s, and 289 ms if reads stop as its links narrow.
-If from that moment an idle flow starts again from 4 kB, as it always does in [this patch](bug-590-idle-flows-start-again.patch), the wait is 441 ms.
-We have not applied it. By calculation it adds several round trips to every occasional large read on wide links, which we have not timed, and it does nothing for a flow that is busy when its link narrows.
+With [this patch](bug-590-one-limit-for-all-pages.patch), which is yet to be applied, all pages for other sites share one more limit, and take it oldest first. It begins at 16 kB, aims at 80 ms of lag, and is forgotten after a second without use.
+Unlike the second credit above, it takes each peer's lag from that peer's own distance. And any receipt frees all that was sent before it, so a slow peer holds up no other.
+
+These are the worst waits with 20 servers and 1 Mbit/s a site, on four or eight seeds.
+
+| | The links have just narrowed | They have long been narrow |
+|---|---|---|
+| Before | 2.7 to 3.2 s | 0.8 to 1.9 s |
+| A flow that wakes starts again from 4 kB | 1.5 to 2.6 s | 0.9 to 1.6 s |
+| The same, and never divides it | 4.0 to 7.9 s | 5.2 to 10.8 s |
+| The same, and always divides it | 0.5 to 1.5 s, with half as many answered | 0.9 to 2.1 s |
+| One limit, which may always grow fourfold | 0.7 to 2.6 s | 1.0 to 2.8 s |
+| It grows by a quarter once it has met a queue | 0.5 to 0.8 s | 2.2 to 3.9 s |
+| Its cuts add up, parts fit it, and distances age by 2 ms in each second of use | 0.3 to 0.4 s | 0.4 to 0.6 s |
+| The same, with each credit's base as the distance | 0.4 s | 0.5 to 2.0 s |
+| Distances do not age, but are forgotten if lag outlasts any queue of pages | 0.3 to 0.4 s | 0.4 to 0.5 s, and once 1.8 |
+| **And three pages may always be begun, on eight new seeds** | **0.3 to 0.4 s** | **0.4 to 0.5 s, and once 1.7** |
+
+Ageing had the best figures, but after every route had grown 150 ms longer, only a fifth of the reads were answered, for minutes. With forgetting, nearly all are after 10 s.
+Without the last row, too few of a burst of reads were answered. With four or six pages, three or four seeds of eight waited over a second.
+
+**The costs.** An occasional page of 50 kB on wide links takes 81 ms, against 60 with the limit turned off. Of a burst of 120, 30 to 48 are answered, against 31 to 60. None of this was timed on real servers.
+
+`known_issue_590_nor_do_they_wait_if_the_links_have_only_just_narrowed`, in `simulation/tests/flow.rs`, shows the bug.
+
+## What the patch leaves
+
+If a link narrows while pages are flowing fast, what they may send in one round trip is in its queue before any receipt can say so. With 80 pages a second and a fall to 1 Mbit/s, reports waited 2.3 to 4.4 s, against 2.2 to 3.8 before.
+A sender cannot take those bytes back, and a limit that was always small enough would keep wide links idle.
+
+In 2 runs of 32, one burst of reads made reports wait 1.7 s. We did not trace those. [Bug 1280](bug-1280-a-rare-burst-ejects-a-neighbour.md) shows that pages are not the only bursts.

@@ -1,13 +1,34 @@
 # Bug 731: syncs that vary pass for lag
 
-Status: open. It costs time only, and only to a backlog. [Pacing](pacing-credit.md#floods-in-the-storms) first met it.
+Status: open. Found by the storms, while [pacing credit](pacing-credit.md#floods-in-the-storms). It costs time only, and only to a backlog.
 
 Credit takes whatever a round trip has beyond the least as lag. If syncs take anything from 1 to 60 ms, the usual round trip is about a target longer than the least, with no queue at all.
-A quiet lane has few answers in each round, so their least does not remove that. Its credit falls below a packet.
+A lone backlog of 4,000 reports then took three to six times as long as it does if *every* sync takes 60 ms.
 
-A lone backlog of 4,000 reports then clears in 22.8 s. If *every* sync takes 60 ms, it clears in 7.5 s.
-`known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick`, in `simulation/tests/flow.rs`, shows it.
+We had blamed the receiver's own round trips. A trace showed those about 35 ms over their base, which is within the target.
+It was the leader's word that held credit at two packets. A leader reports the worst lag of four followers, and each of those times a single disk.
 
-Storm 300686, at commit 93c92401, probably has this among its causes. A backlog moved steadily at under 40 reports a second, and missed its 15 s. That storm also has mishaps in a tenth of its datagrams, and flushes of 4 kB. We did not print its credit.
+In [our best cure](bug-731-allow-for-jitter.patch), a follower's path measures its *jitter*, the mean change in lag from one round to the next, and takes twice that off its lag. A queue that stands delays every round alike, so it is still seen.
 
-No fix has been tried. A floor of one packet in each round trip [failed on narrow links](bulk-on-credit.md#each-change-by-itself). A base that is the usual round trip of a flow at rest, and not the least, may do.
+| Tried | Clears in, on seeds 1 to 6 | No slower than on steady syncs | Others' worst wait beside backlogs that fill the links, on four seeds |
+|---|---|---|---|
+| Before | 21 to 85 s | On none | 198 to 246 ms |
+| The least of the last 4 answers | 12 to 22 s | 2 | |
+| Of the last 8 | 8 to 12 s | 1 | |
+| Take off the usual lag of a flow at rest, for all but pages | 3.5 to 5.5 s | 6 | 231 to 363 ms |
+| The same, but not at receivers | 5 to 9.5 s | 4 | 228 to 308 ms |
+| Take off the jitter, for all but pages | 6 to 16 s | 1 | 214 to 285 ms |
+| **Twice the jitter, and not at receivers** | **5 to 7 s** | **6** | **218 to 350 ms** |
+
+The patch has it only on the path to a follower's disk, which gave the same times to clear. Six more seeds then took 4.8 to 6 s, against 8 to 14 on steady syncs.
+
+**The cost** is in the last column: bulk's own bursts are jitter too. At most 120 ms is ever excused.
+
+**It was not kept.** The tests of flow and overload passed with it, until an unrelated change shifted their events. Then others waited 1.03 s in one surge, against a bound of 1 s,
+and in `no_backlog_keeps_another_out_of_a_slow_path` a backlog stood for 3.4 s, against 3. Next, measure the jitter of the syncs themselves, at the follower, so that bursts on a link add nothing to it.
+
+With the patch, 24 floods of 26 in the storms met their first bound, which went by the links. The other two had flushes of 4 kB and syncs of up to 60 ms, and took 1.1 and 1.6 times as long.
+
+`known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick`, in `simulation/tests/flow.rs`, shows the bug.
+
+Storm 300686, at commit 93c92401, probably had this among its causes. We did not print its credit.

@@ -617,6 +617,43 @@ fn a_file_that_stays_unreadable_is_kept_for_as_long_as_its_logs_lack_three_other
     assert!(set_aside_on(&world, victim).contains(&"control/checkpoint.damaged".into()));
 }
 
+/// Bug 940. After a blackout every log waits for this server. It asks its peers in turn, and each that it cannot reach
+/// costs a timeout, so its verdict may be stale by the time that it has one.
+#[test]
+#[should_panic(expected = "it is out, after a cut")]
+fn known_issue_940_a_server_that_could_not_ask_for_leave_to_give_up_a_file_soon_asks_again() {
+    for cut_for in (20..30).map(|it| it * SECOND) {
+        let (mut world, victim) = with_history(11);
+        let servers = world.servers();
+        (servers.iter()).for_each(|&id| world.inflict(Fault::CutPower(id)));
+        let damage = Damage::BadSector {
+            offset: 0,
+            errno: libc::EIO,
+        };
+        world.inflict(Fault::DamageFile(
+            victim,
+            "control/checkpoint".into(),
+            damage,
+        ));
+        world.inflict(Fault::Partition {
+            from: vec![victim],
+            to: servers.clone(),
+            lasts: cut_for,
+            one_way: false,
+            stalls: false,
+        });
+        (servers.iter()).for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world.run_for(cut_for);
+        assert!(world.health_of(victim).is_none());
+
+        world.run_until(SECOND, |world| {
+            (world.health_of(victim).is_none())
+                .then(|| format!("it is out, after a cut of {cut_for:?}"))
+        });
+        assert_heals(&mut world);
+    }
+}
+
 #[test]
 fn a_scrub_finds_decay_that_the_page_cache_hides() {
     let (mut world, victim) = with_history(12);

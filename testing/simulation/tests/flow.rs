@@ -158,7 +158,8 @@ fn known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick() {
         // For flows to learn their paths.
         world.run_for(seconds(20));
         world.inflict(Fault::Backlog(3, 4000));
-        world.run_until_acked(seconds(400))
+        // So that it grows no worse. The slowest of six seeds took 85 s.
+        world.run_until_acked(seconds(120))
     });
     assert!(
         varied <= steady,
@@ -196,9 +197,11 @@ fn read_all_at_once(world: &mut World) {
         world.run_for(seconds(8));
     }
 
-    world.run_until_acked(seconds(30));
+    world.run_until_acked(seconds(10));
     let (waits, queries) = (world.p99_by_second(began), world.take_queries());
     println!("{queries:?}: {:.1?}", worst(&waits));
+    // So that what is left of bug 590 grows no worse.
+    assert!(worst(&waits) <= seconds(6), "{waits:?}");
     assert!(worst(&waits) <= 2 * FRESH_WAIT, "reports waited {waits:?}");
     assert!(2 * queries.answered > queries.refused + queries.timed_out);
 }

@@ -49,19 +49,17 @@ fn saved_in(world: &mut World, span_s: u64) -> u64 {
 }
 
 fn offer(pace: u32) {
-    offer_to(half_busy(1), pace, false);
+    offer_to(half_busy(1), pace);
 
     let mut even = half_busy(1);
     let servers = even.servers();
     // Each run of eight has one vehicle of each kind.
     (0..VEHICLES).for_each(|index| even.route_to(index, servers[index / 8 % servers.len()]));
-    offer_to(even, pace, true);
+    offer_to(even, pace);
 }
 
-fn offer_to(mut world: World, pace: u32, is_even: bool) {
-    let at_first = world.saved_by_server();
+fn offer_to(mut world: World, pace: u32) {
     let (began, usual) = (world.now(), saved_in(&mut world, 5));
-    let before = world.saved_by_server();
     world.inflict(Fault::Pace(pace));
     let mut rates = Vec::new();
     for _ in 0..3 {
@@ -81,22 +79,8 @@ fn offer_to(mut world: World, pace: u32, is_even: bool) {
     );
 
     world.inflict(Fault::Pace(1));
-    let clearable = |usual: u64, mean: u64| {
-        seconds(15 * (usual * u64::from(pace)).saturating_sub(mean) / (mean - usual))
-    };
-    // No server can take another's queue, so it is the busiest that ends last.
-    let after = world.saved_by_server();
-    let clearable_after = (0..after.len()).map(|nth| {
-        let (usual, mean) = (
-            (before[nth] - at_first[nth]) / 5,
-            (after[nth] - before[nth]) / 15,
-        );
-        clearable(usual, mean)
-    });
-    let clearable_after = match is_even {
-        true => clearable(usual, mean),
-        false => clearable_after.max().unwrap(),
-    };
+    let clearable_after =
+        seconds(15 * (usual * u64::from(pace)).saturating_sub(mean) / (mean - usual));
     let normal_from = ended + clearable_after + seconds(15);
     world.run_for(normal_from + seconds(5) - ended);
     world.run_until_acked(seconds(1));
