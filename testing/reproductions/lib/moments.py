@@ -21,8 +21,12 @@ Report = namedtuple("Report", "van payload since_ms until_ms")
 
 
 def reports_in(paths):
+    return set(rows_in(paths))
+
+
+def rows_in(paths):
     tables = (pyarrow.parquet.read_table(it) for it in paths if it.endswith(".parquet"))
-    return {row["payload"].decode() for table in tables for row in table.to_pylist()}
+    return [row["payload"].decode() for table in tables for row in table.to_pylist()]
 
 
 def objects_in(lake):

@@ -7,7 +7,7 @@ in an unsafe recovery that is unfinished. A judge that shares no code with the r
 - every report in any log;
 - every report in the pieces of one moment, if three sound disks of that moment are given.
 
-It starts each new group, whose queries and feed must give all of those, in order, and nothing that was not sent. A read
+It starts each new group, whose queries, in order, and feed must give each of those once, and nothing that was not sent. A read
 that lacks a report must be refused, and the command must have named that loss and not advised wiping the sources.
 The seed fixes the choices, and not the timing."""
 
@@ -17,9 +17,10 @@ import random
 import re
 import shutil
 import sys
+from collections import Counter
 
 from group import pieces_in, verdict
-from moments import History, objects_in, reports_in
+from moments import History, objects_in, reports_in, rows_in
 from rig import flip
 
 # A server keeps its offset while its clock is within 250 ms.
@@ -100,7 +101,7 @@ def judge_answers(kept, is_whole):
             if not error and wanted - set(lines):
                 yield f"a query of {van} by date is short, from report {[it.since_ms for it in sent].index(since)}"
     done = group.run("export", out := f"{group.dir}/export.parquet", "--skip-lost")
-    if "damaged" not in done.stderr and (done.returncode or reports_in([out]) != kept):
+    if "damaged" not in done.stderr and (done.returncode or sorted(rows_in([out])) != sorted(kept)):
         yield f"the feed differs from the queries: {done.stderr}"
 
 
@@ -122,7 +123,13 @@ def judge(folder):
     by_van = ([it.payload in kept for it in group.sent if it.van == van] for van in group.vans)
     has_a_hole = any(it != sorted(it, reverse=True) for it in by_van)
     lacking = [(nth, it.van) for nth, it in enumerate(group.sent) if it.payload in surely - kept]
+    new = re.search("as group ([0-9a-f]{16})", said)[1]
+    stored = rows_in(
+        it for it in objects_in(f"{folder}/lake*") if new in it and os.path.basename(it) not in said
+    )
     faults = {
+        "its objects have reports that were not sent, or have some twice": Counter(stored)
+        - Counter(it.payload for it in group.sent),
         f"it lacks reports {lacking}, which its sources have": lacking,
         "it names no loss": has_a_hole and not re.search(LOSSES, said),
         "it advises wiping its sources": has_a_hole and "wipe the old disks" in said,
