@@ -145,6 +145,14 @@ pub(super) fn run(
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let new_id = draft.founding.group;
+    for source in stores.values() {
+        ensure!(
+            storage::backups::latest(&source.store, new_id)?.is_empty(),
+            "{} is an unfinished copy of group {new_id:016x}, which has run since. Nothing was changed. Give --dir a new \
+             directory",
+            paths.dir().display()
+        );
+    }
     let bases = survey.shards.iter().map(|(id, it)| (*id, it));
     let last_seen = for_each(bases.collect(), |_, it| {
         Ok(storage::restore::last_seen(
