@@ -882,7 +882,7 @@ paths:
               properties:
                 below: { type: integer, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before these reports were first erased, so give it if the vehicle has no report left to erase. It needs group version 3." }
+                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. It needs group version 3." }
       responses: *command
 
   /v1/sessions/{session}/purge:

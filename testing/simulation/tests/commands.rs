@@ -282,6 +282,22 @@ fn a_cancelled_command_is_not_taken_again_after_its_expiry() {
 }
 
 #[test]
+#[should_panic(expected = "a repeat was taken as new")]
+fn known_issue_901_a_key_is_forgotten_once_1024_more_have_ended_in_the_same_way() {
+    let mut world = small(38);
+    let first = world.sign_command([0], "interval", b"1", HOUR);
+    submit(&mut world, &first);
+    (0..1100).for_each(|_| _ = send(&mut world, 0, "interval", b"2"));
+
+    let again = sign_again(&mut world, &first);
+    assert_ne!(
+        submit(&mut world, &again),
+        [None],
+        "a repeat was taken as new"
+    );
+}
+
+#[test]
 fn a_cancel_binds_a_send_that_is_still_on_its_way() {
     let mut world = small(23);
     let late = world.sign_command([0], "", b"unlock", HOUR);
@@ -361,7 +377,7 @@ fn a_repeat_of_a_setting_that_a_later_send_replaced_is_not_told_to_send_it_anew(
 /// Bug 907.
 #[test]
 fn a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandoned() {
-    let mut world = World::new(30, Shape::calm(3, 2, 15_000));
+    let mut world = World::new(30, Shape::calm(3, 2, 30_000));
     world.take_commands();
     world.finish_commands(false);
     world.run_until_whole(TIMEOUT);
@@ -381,7 +397,7 @@ fn a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandon
     );
     world.act_on(0, Action::Abandon, Some(id));
     assert_eq!(states(&mut world, 0), [State::Abandoned]);
-    let others = Vec::from_iter((1..15_000).filter(|it| world.shard_of(*it) == world.shard_of(0)));
+    let others = Vec::from_iter((1..30_000).filter(|it| world.shard_of(*it) == world.shard_of(0)));
     for some in others.chunks(500) {
         world.command(world.registration(some.iter().copied(), true));
         finish_operations(&mut world);
@@ -397,9 +413,12 @@ fn a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandon
             world.answer_to(request).unwrap();
         }
     }
-    for id in world.servers() {
-        world.inflict(Fault::ClockLeap(id, 2 * HOUR));
-    }
+    let bytes = others.len() * MAX_PENDING * 228;
+    assert!(bytes > 16 << 20, "{bytes} bytes do not crowd it");
+    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.run_for(2 * HOUR);
+    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(TIMEOUT);
     world.run_for(20 * SECOND);
     assert_eq!(states(&mut world, 0), [State::Abandoned]);
 
@@ -698,6 +717,47 @@ fn a_repeat_of_an_erasure_spares_later_results() {
     world.command(erase);
     finish_operations(&mut world);
 
+    assert_eq!(results(&mut world, 0), 1);
+}
+
+/// Bug 1303.
+#[test]
+fn a_first_erasure_without_a_date_or_a_report_takes_results_and_its_repeat_does_not() {
+    for earlier in 0..2 {
+        let mut world = small(36);
+        let erase = Request::Erase {
+            session: world.session_of(0),
+            below: 0,
+            scope: directory::ErasureScope::All,
+            mail_before: Default::default(),
+        };
+        for (given, left) in [(earlier, 0), (1, 1)] {
+            (0..given).for_each(|_| _ = send(&mut world, 0, "", b"where are you?"));
+            drive(&mut world, 0);
+            world.command(erase.clone());
+            finish_operations(&mut world);
+            assert_eq!(results(&mut world, 0), left);
+        }
+    }
+}
+
+/// Bug 1262.
+#[test]
+fn a_vehicles_word_that_it_has_a_command_does_not_release_it() {
+    let mut world = small(37);
+    world.set_archive(Archive::new("lake".into(), 3));
+    world.finish_commands(false);
+    send(&mut world, 0, "", b"unlock");
+    drive(&mut world, 0);
+    world.run_for(2 * TIMEOUT);
+    restore(&mut world);
+
+    world.inflict(Fault::Reboot(0));
+    drive(&mut world, 0);
+    assert_eq!(states(&mut world, 0), [State::Held]);
+
+    world.finish_commands(true);
+    drive(&mut world, 0);
     assert_eq!(results(&mut world, 0), 1);
 }
 

@@ -64,11 +64,17 @@ impl Leader {
                 .letters(session)
                 .find(|it| it.1.heading.id == id);
             let is_full = self.mail.boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;
-            match letter.map(|(it, _)| (it.batch, it.progress.state)) {
-                Some((_, State::Abandoned)) if is_full => return None,
-                Some((batch, _)) => {
+            match letter.map(|(it, _)| (it.batch, it.progress.state, it.progress.handled)) {
+                Some((_, State::Abandoned, _)) if is_full => return None,
+                Some((_, State::Held, known)) if known == Some(handled) => {}
+                Some((batch, state, _)) => {
                     let step = Step::Receipt(handled, Bytes::copy_from_slice(result));
                     self.take_step(session, batch, step, view);
+                    // Unless that has ended it, only an operator may let it be offered again.
+                    if state == State::Held {
+                        let may_have_arrived = false;
+                        self.take_step(session, batch, Step::Hold { may_have_arrived }, view);
+                    }
                 }
                 None if handled == Handled::Done => self.miss_result(session, id, view),
                 None => {}

@@ -35,9 +35,10 @@ impl Leader {
             }),
             _ => erasures.first_of_mail(session, below, given),
         };
+        let is_its_own = self.stage.accepts(session) && known.is_a_vehicles();
         let bound = match first {
             Some(first) => MailBound::of(first),
-            None if given == WallTime(0) && is_new => {
+            None if given == WallTime(0) && (is_new || is_its_own) => {
                 let dates = self
                     .mail
                     .boxes
@@ -57,7 +58,9 @@ impl Leader {
             && (bound.before > ONLY_A_PURGE
                 || is_new
                 || !erasures.of(session).any(|it| it.is_of_mail()));
-        let is_first = first.is_none() && (has_erased_any || is_worth_a_purge);
+        // Nothing else would show that its repeat is one.
+        let needs_a_record = given == WallTime(0) && is_its_own && !is_new;
+        let is_first = first.is_none() && (has_erased_any || is_worth_a_purge || needs_a_record);
         self.mail_to_purge(is_first.then_some(bound.before), has_erased_any)
     }
 
