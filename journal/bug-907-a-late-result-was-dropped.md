@@ -12,6 +12,8 @@ At first, a half-full shard still forgot an `abandoned` letter after an hour, or
 
 A vehicle that hears nothing can be offered any number of commands, so only the last 32 that it never said it had stored are kept. One that has a command fetches no other, so it takes replayed fetches or several restores to push that one out. If its result then comes while its id is kept, the feed says that it has missed one.
 
+A result whose command a restore has lost is still dropped, which is bug 1442.
+
 **Cost.** An abandoned letter of a vehicle that never returns stays until that vehicle is revoked.
 
 **Tests.** `commands::replaced_settings_do_not_cost_a_late_result` and `a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandoned` in the simulation.

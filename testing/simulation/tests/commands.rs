@@ -416,7 +416,7 @@ fn a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandon
     let bytes = others.len() * MAX_PENDING * 228;
     assert!(bytes > 16 << 20, "{bytes} bytes do not crowd it");
     (world.servers().into_iter()).for_each(|id| world.inflict(Fault::CutPower(id)));
-    world.run_for(2 * HOUR);
+    set_clocks(&mut world, 7200);
     (world.servers().into_iter()).for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(TIMEOUT);
     world.run_for(20 * SECOND);
