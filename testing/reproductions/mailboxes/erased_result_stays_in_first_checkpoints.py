@@ -11,11 +11,11 @@ from steps import CONTROL, say
 
 
 def give_result(group, name):
-    """Has the vehicle do a command. Returns its result, which files can be searched for."""
+    """Has the vehicle do a command. Returns its result, which is its payload too, and which files can be searched for."""
     if not os.path.exists(f"{group.dir}/credentials/dispatch.sender"):
         group.must("credential", "issue", "sender", "dispatch")
     result = "@@" + os.urandom(20).hex()
-    group.must("command", "send", name, "--payload", "where are you?")
+    group.must("command", "send", name, "--payload", result)
     group.must(
         "receive",
         name,

@@ -14,6 +14,7 @@ mod bootstrap;
 mod capacity;
 mod daemon;
 mod disk;
+mod endings;
 mod erasures;
 mod event_queue;
 mod faults;

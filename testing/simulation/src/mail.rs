@@ -234,6 +234,17 @@ impl World {
             .collect()
     }
 
+    /// Likewise, the payloads of those commands, unless another vehicle was sent the same.
+    pub(crate) fn done_payloads_of(&self, session: SessionId) -> Vec<(WallTime, Vec<u8>)> {
+        let letters = || self.post.iter().flat_map(|it| &it.letters);
+        let is_shared = |ours: &Letter| {
+            letters().any(|(key, it)| key.0 != session && it.payload == ours.payload)
+        };
+        let its = letters().filter(|(key, it)| key.0 == session && !is_shared(it));
+        its.filter_map(|(_, it)| Some((it.done_at?, it.payload.clone())))
+            .collect()
+    }
+
     /// Just after the last of those, and of its holds. That is what `erase` gives.
     pub(crate) fn end_of_erasable_mail(&self, session: SessionId) -> WallTime {
         let letters = self.post.iter().flat_map(|it| &it.letters);

@@ -134,6 +134,29 @@ fn a_revoked_credential_and_a_blocked_name_come_back_from_the_backups() {
     assert!(world.directory().blocked_names.contains(77));
 }
 
+#[test]
+fn a_store_that_only_the_lost_servers_knew_to_be_left_is_still_a_leftover() {
+    let mut world = backed_up();
+    let left = directory::Leftover::Store("lake".into());
+    lose_after(&mut world, |world| {
+        world.set_archive(Archive {
+            paused: true,
+            ..Archive::new("lake".into(), 3600)
+        });
+        world.run_until_commands_are_done();
+        world.command(Request::SetArchive {
+            wanted: None,
+            if_epoch: None,
+        });
+        world.run_until_commands_are_done();
+        world.set_archive(Archive::new("lake".into(), 3600));
+    });
+    assert!(!world.directory().leftovers().contains(&left));
+    heal(&mut world);
+
+    assert!(world.directory().leftovers().contains(&left));
+}
+
 /// The children are on two more servers, of which those that are left have never heard either.
 #[test]
 fn endings_in_the_children_of_a_split_that_was_lost_are_repeated_in_their_parent() {

@@ -137,7 +137,7 @@ fn a_restore_that_is_run_again_trusts_no_earlier_copy_and_no_late_one_replaces_w
     world.run_for(seconds(120));
     // Even an idle shard flushes now and then, and its backup follows the upload. After a slow backup, the next
     // waits for up to 10 s.
-    world.run_until(seconds(30), |world| {
+    world.run_until(seconds(12), |world| {
         let (backups, objects) = (world.backups(), world.archived_at("lake"));
         let mut unlisted = objects.iter().filter(|(shard, object, _)| {
             let manifest = backups[shard].manifest().unwrap();

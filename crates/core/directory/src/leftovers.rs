@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Archive, Directory, GroupVersion, ServerId, since_v3};
 
+const MAX_RECALLED_STORES: usize = 64;
+const MAX_RECALLED_URL_BYTES: usize = 1024;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Leftover {
@@ -89,6 +92,15 @@ impl Directory {
         let record = &self.leftover_record;
         (self.founded_on() == GroupVersion::V1 || record.inherits_earlier_stores)
             && !record.are_earlier_stores_wiped
+    }
+
+    /// Whether a store that a backup lists as left is yet to be added. A stolen server could name any number.
+    pub fn lacks_left_store(&self, url: &str) -> bool {
+        let listed = &self.leftover_record.left_stores;
+        self.group_version() >= GroupVersion::V3
+            && listed.len() < MAX_RECALLED_STORES
+            && url.len() <= MAX_RECALLED_URL_BYTES
+            && !listed.contains(url)
     }
 
     /// `disk` tells one data directory from another, and is 0 if it is unknown.

@@ -74,6 +74,8 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
         // The caller has heard of the finalisation first, and will ask again.
         Change::DeclareWiped(_) if draft.group_version() < directory::GroupVersion::V2 => {}
         Change::DeclareWiped(leftover) => draft.declare_wiped(leftover),
+        Change::LeftStore(url) if !draft.lacks_left_store(url) => {}
+        Change::LeftStore(url) => _ = draft.leftover_record.left_stores.insert(url.clone()),
         Change::Quota(quota) => draft.quota = *quota,
         Change::Archive { wanted, .. } if has_archive(draft, wanted.as_deref()) => {}
         Change::Archive {
@@ -190,6 +192,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Placement(change) if layout.shows(change) => Vec::new(),
         Change::Reserve(request) if layout.reservations.have_granted(request) => Vec::new(),
         Change::DeclareWiped(it) if !committed.leftovers().contains(it) => Vec::new(),
+        Change::LeftStore(url) if !committed.lacks_left_store(url) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         Change::Finalise(version) if committed.group_version() >= *version => Vec::new(),

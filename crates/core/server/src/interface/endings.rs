@@ -19,6 +19,7 @@ pub struct Endings {
     pub(crate) erasures: Vec<directory::Erasure>,
     pub(crate) credentials: CredentialList,
     pub(crate) blocked_names: BlockedNames,
+    pub(crate) left_stores: std::collections::BTreeSet<String>,
     pub(crate) manifest: std::sync::Arc<directory::Manifest>,
 }
 
@@ -57,6 +58,7 @@ impl Endings {
             erasures: state.manifest.erasures.all().to_vec(),
             credentials: backup.group.signed.credentials.clone(),
             blocked_names: backup.group.blocked_names.clone(),
+            left_stores: backup.group.left_stores.clone(),
             manifest: state.manifest.clone(),
         }
     }

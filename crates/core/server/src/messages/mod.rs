@@ -413,6 +413,8 @@ pub(crate) enum Change {
     DeclareWiped(#[serde(serialize_with = "directory::since_v2::variant")] directory::Leftover),
     Placement(#[serde(serialize_with = "directory::since_v2::variant")] directory::PlacementChange),
     Mandate(#[serde(serialize_with = "since_v2::variant")] Signed<directory::Mandate>),
+    /// The URL of one that only a backup knows the group to have left.
+    LeftStore(#[serde(serialize_with = "directory::since_v3::variant")] String),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ use crate::{
 };
 
 const MAX_ADOPTIONS_IN_AN_ENTRY: usize = 256;
-const MAX_NAMES_BLOCKED_AT_ONCE: usize = 256;
+const MAX_CHANGES_AT_ONCE: usize = 256;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// `status` says so once the store has kept a shard waiting for this long.
 const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
@@ -124,19 +124,15 @@ impl Shard {
             let lacking = blocked
                 .iter()
                 .filter(|it| !directory.blocked_names.contains(*it));
-            for name in lacking.take(if may_ask {
-                MAX_NAMES_BLOCKED_AT_ONCE
-            } else {
-                0
-            }) {
-                rpc.notify(
-                    cx,
-                    LogId::Control,
-                    Call::Change(Box::new(Change::BlockName(name))),
-                );
+            // Those may have reports that are erased later.
+            let stores = found.iter().flat_map(|it| &it.left_stores);
+            let stores = stores.filter(|it| directory.lacks_left_store(it)).cloned();
+            let changes = (lacking.map(Change::BlockName)).chain(stores.map(Change::LeftStore));
+            let changes = Vec::from_iter(changes.take(MAX_CHANGES_AT_ONCE));
+            let mut is_done = changes.is_empty() && cx.gossip.has_spread_credentials(cx.now);
+            for change in changes.into_iter().filter(|_| may_ask) {
+                rpc.notify(cx, LogId::Control, Call::Change(Box::new(change)));
             }
-            let mut is_done =
-                blocked == directory.blocked_names && cx.gossip.has_spread_credentials(cx.now);
 
             if let Some((own, descendants)) = found.split_first_mut() {
                 let Endings {

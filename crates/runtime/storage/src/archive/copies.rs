@@ -123,7 +123,12 @@ fn deliver_notes(store: &Store, group: u64, shard: ShardId) -> Result<(), Error>
     };
     for other in others.into_iter().filter(|it| *it != group) {
         let folder = notes(other, shard);
-        for note in store.list(&folder)? {
+        let noted = match store.list(&folder) {
+            // Groups may share a store and not their keys.
+            Err(Error::Denied(_)) => continue,
+            listed => listed?,
+        };
+        for note in noted {
             let parsed = note.name.strip_suffix(UNDELIVERED).and_then(parse);
             if let Some((_, erasures, _)) = parsed.filter(|it| it.0 == group) {
                 store.put(

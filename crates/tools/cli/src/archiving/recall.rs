@@ -53,8 +53,11 @@ pub fn check_missed_no_move(
     };
     let (mut options, mut left) = (String::new(), None);
     for (region, url) in archive.stores() {
+        // `recover` gives the survivors' old settings a new epoch.
+        let is_recovered = archive.unconfirmed.contains(&region);
         let note = (unnoted.notes.get(url)).filter(|it| {
-            !it.other.is_empty() && it.is_since(seen.signed.history_rank(), archive.epoch)
+            !it.other.is_empty()
+                && (is_recovered || it.is_since(seen.signed.history_rank(), archive.epoch))
         });
         left = left.or(note.map(|_| url));
         let region = region.0.map_or(String::new(), |it| format!("{it}="));

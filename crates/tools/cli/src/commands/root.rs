@@ -285,7 +285,9 @@ impl Roll {
         let seen = survey.latest();
         // An unsafe recovery would repeat them, but may have yet to.
         if seen.signed.root_number() < authority.root_number()
-            && (!self.without.servers.is_empty() || seen.has_lost_a_history())
+            && (!self.without.servers.is_empty()
+                || seen.has_lost_a_history()
+                || seen.signed.recovery.is_some())
         {
             crate::archiving::recall_credentials(&mut group, seen, &self.consent)?;
             survey = self.without.current(authority, &mut group)?;
