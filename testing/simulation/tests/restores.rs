@@ -135,9 +135,9 @@ fn a_restore_that_is_run_again_trusts_no_earlier_copy_and_no_late_one_replaces_w
     let mut world = archiving(1);
     report_for(&mut world, seconds(10));
     world.run_for(seconds(120));
-    // Even an idle shard flushes now and then, and its backup follows the upload. After a slow backup, the next
-    // waits for up to 10 s.
-    world.run_until(seconds(12), |world| {
+    // Even an idle shard flushes now and then, and its backup follows the upload. That may take a slow backup of
+    // 2 s, the 10 s of rest that follow it, and another.
+    world.run_until(seconds(14), |world| {
         let (backups, objects) = (world.backups(), world.archived_at("lake"));
         let mut unlisted = objects.iter().filter(|(shard, object, _)| {
             let manifest = backups[shard].manifest().unwrap();

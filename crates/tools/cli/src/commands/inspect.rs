@@ -51,7 +51,9 @@ impl Inspect {
              erasure in the new group. To read the reports, give the old disks to `wrenfield restore --rehearse`, and query \
              or export from that group"
         );
-        println!("the restore took all that this disk has");
+        println!(
+            "the restore took every report, and every vehicle's key, that this disk has; mailboxes and credentials are not compared"
+        );
         Ok(())
     }
 

@@ -107,6 +107,15 @@ fn check_can_stop(
 ) -> anyhow::Result<()> {
     let our_root = ours.signed.root_number();
     for (&id, key) in rivals {
+        match store.read_whole(&storage::ownership::End::Left.path(id)) {
+            Err(archive::Error::Missing(_)) => {}
+            Err(error) => bail!("cannot read {url}; run this again: {error}"),
+            Ok(_) => bail!(
+                "{url} shows that group {id:016x} has run, and has left that store, so no note there can stop it from \
+                 serving. Nothing was bootstrapped. To abandon it, stop its servers for good, move group-{id:016x}/ out of \
+                 the store, and run this again"
+            ),
+        }
         let is_rolling = match store.read_whole(&note::root_path(id, our_root.saturating_add(1))) {
             Err(archive::Error::Missing(_)) => false,
             read => read

@@ -206,7 +206,7 @@ pub(super) fn run(
         }
     }
     write_servers(paths, &draft, &shards, &stores)?;
-    super::taken::record(paths, &survey, &shards)?;
+    super::taken::record(paths, &survey, &shards, !lacking.is_empty())?;
     if paths.authority().exists() {
         fs::remove_dir_all(paths.authority()).context("cannot clear what an earlier run left")?;
     }

@@ -29,6 +29,8 @@ struct Taken {
     sessions: Vec<(u64, Reached)>,
     /// The date from which each shard's reports were counted, but in no source.
     lost_from: Vec<(ShardId, WallTime)>,
+    /// Some reports before those dates were in no source either.
+    has_holes: bool,
 }
 
 /// How far a session had got.
@@ -65,6 +67,7 @@ pub(super) fn record(
     paths: &Paths,
     survey: &Survey,
     shards: &BTreeMap<ShardId, RestoredShard>,
+    has_holes: bool,
 ) -> anyhow::Result<()> {
     // A parent's id is below its children's, so the latest shard of each session has the last word.
     let sessions = survey.backups().flat_map(|it| sessions_at(&it.checkpoint));
@@ -79,6 +82,7 @@ pub(super) fn record(
         from_group: survey.record.id,
         sessions: sessions.into_iter().collect(),
         lost_from: lost_from.collect(),
+        has_holes,
     })?;
     File::create(file(paths))
         .and_then(|mut it| it.write_all(&taken).and_then(|()| it.sync_all()))
@@ -110,7 +114,8 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
         BTreeMap::from_iter(taken.sessions),
         BTreeMap::from_iter(taken.lost_from),
     );
-    let mut lines = BTreeSet::new();
+    let holes = "any of the history that `restore` named as lost, which is not checked";
+    let mut lines = BTreeSet::from_iter(taken.has_holes.then(|| holes.to_owned()));
     for (shard, OnDisks { replicas, tails }) in &replicas {
         if !tails.is_empty() {
             lines.insert(format!(

@@ -1,0 +1,8 @@
+# Bug 1464: `recover` hid an unnoted move
+
+Status: fixed. Found by a tester of bug 1345's fix.
+
+A plain `recover` gave the survivors' old store a new epoch, so `unsafe-recover` took the folder's note for an old one, and a revoked van was served.
+The note now also stands while that store is yet to be confirmed by `archive set`.
+
+The case is `histories/recover_hides_an_unnoted_move.py`.
