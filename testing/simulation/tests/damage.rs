@@ -249,7 +249,12 @@ fn a_running_server_finds_a_flipped_bit_in_its_log() {
 /// After a blackout, its shards can elect nobody without it.
 #[test]
 fn a_server_that_finds_damage_in_its_log_mends_it_at_once() {
-    let (mut world, victim) = with_history(1);
+    // Bug 1293. The seed decides whether the scrubber or a write finds it.
+    (1..=8).for_each(lose_the_newest_log_file);
+}
+
+fn lose_the_newest_log_file(seed: u64) {
+    let (mut world, victim) = with_history(seed);
     let mut paths = world.files_on(victim).into_iter().map(|(path, _)| path);
     let newest = paths.rfind(|it| it.ends_with(".raftlog")).unwrap();
     world.inflict(Fault::DamageFile(victim, newest, Damage::Delete));

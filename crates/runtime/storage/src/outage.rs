@@ -55,7 +55,8 @@ impl Outage {
         let is_abandoned = Arc::new(AtomicBool::new(false));
         let (data_dir, gives_up) = (data_dir.clone(), is_abandoned.clone());
         let thread = thread::spawn("outage", move || {
-            // To wait would cure no damage. Nor can this spin, since a scrubber rests before it looks.
+            // To wait would cure no damage. Nor can this spin, since a scrubber rests before it looks, and
+            // a log that is opened again lists its files afresh.
             let is_damaged =
                 (failed.iter()).any(|it| it.shared.is_log_damaged.load(Ordering::Relaxed));
             drop(failed);

@@ -101,6 +101,13 @@ impl Shared {
     }
 
     pub fn fail(&self, failure: Failure) {
+        // A write may miss a file before the scrubber does.
+        if let Failure::Write { path, source } = &failure
+            && source.kind() == std::io::ErrorKind::NotFound
+            && path.starts_with(crate::disk::data_dir::log_folder(self.data_dir.path()))
+        {
+            self.is_log_damaged.store(true, Ordering::Relaxed);
+        }
         if let Some(notify) = lock(&self.notify).take() {
             notify(Event::Failed(failure));
         }
