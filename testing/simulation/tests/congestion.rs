@@ -165,7 +165,7 @@ static OUT_AMID_BURSTS: LazyLock<Vec<usize>> =
 
 /// Bug 107. Each page of the readers holds up its whole site, whose servers share no log and so time no common link.
 #[test]
-fn bursts_on_links_that_are_wide_enough_keep_nobody_out() {
+fn bursts_on_links_that_are_wide_enough_keep_few_out() {
     assert_eq!(most_out_amid_bursts(1, 1), 0);
     let out = &*OUT_AMID_BURSTS;
     assert!(out.contains(&0) && out.iter().all(|it| *it <= 2), "{out:?}");
@@ -174,6 +174,6 @@ fn bursts_on_links_that_are_wide_enough_keep_nobody_out() {
 /// On about half of the seeds, a change of the directory ejects the server that shares its leader's link.
 #[test]
 #[should_panic(expected = "a server is out")]
-fn known_issue_1280_nor_does_a_burst_that_seldom_comes() {
+fn known_issue_1280_a_burst_that_seldom_comes_keeps_nobody_out() {
     assert_eq!(*OUT_AMID_BURSTS, [0; 8], "a server is out");
 }
