@@ -6,6 +6,6 @@ Dates are whole seconds, and what follows an urgent report in its second is date
 
 The vehicle now counts the reports that it has taken since its last urgent one. To date each later still would have had no bound. The count is in RAM, so after a reboot the dates decide, and reports of one second may tie.
 
-The Python vehicle had the like for equal values of `now`, and forgot its last urgent report at a reboot. It now takes that as `newest`.
+The Python vehicle had the like for equal values of `now`.
 
 The tests are `the_newest_is_found_among_urgent_and_ordinary_reports_of_the_same_second` and `test_a_report_that_is_pushed_at_the_same_time_as_an_urgent_one_is_the_newer`.

@@ -200,6 +200,16 @@ class Rules(unittest.TestCase):
         self.assertEqual(self.body_of(preface)[:12], b"\0\1\x86\x08" + age + b"\0\0\0\1")
         self.assertEqual(len(report.datagram), 256)
 
+    def test_after_a_reboot_a_backlog_still_leads_to_the_newest(self):
+        old = self.emptied()
+        old.push(Random(1).randbytes(1024), now=0)
+        old.push(Random(2).randbytes(1024), urgent=True, now=5)
+        self.answer(packet := self.send(5), saved(packet.end), 5)
+        self.vehicle = Vehicle(old.credentials, old.held, old.position, newest=old.newest)
+        self.vehicle.ticket = old.ticket
+        self.vehicle._end_handshake(5)
+        self.assertEqual(self.body_of(self.send(9))[2:8], b"\x85\4\0\0\0\1")
+
     def test_a_report_that_is_pushed_at_the_same_time_as_an_urgent_one_is_the_newer(self):
         vehicle = self.emptied()
         vehicle.push(b"SOS", urgent=True, now=0)

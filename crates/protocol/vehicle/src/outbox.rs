@@ -47,7 +47,7 @@ pub trait Outbox {
     }
 
     /// How many reports, from the front, the group may be taken to have by their count alone. Those after them
-    /// were pushed behind a hole, so they have not been sent, and may be in the places of others that were.
+    /// were pushed after a boot and have not been sent, so they may be in the places of others that were.
     fn countable(&self) -> usize {
         self.len()
     }

@@ -21,7 +21,7 @@ pub struct Checkpoint {
     pub enrolment: [u8; 8],
     /// The serial of the oldest report held, or of the next to come.
     pub front: u64,
-    /// The first serial that was given out behind a hole since the group was last heard from, or `NO_DOUBT`.
+    /// The first serial that was given out after a boot since the group was last heard from, or `NO_DOUBT`.
     pub doubtful_from: u64,
     pub lost_reports: u32,
     pub renumberings: u32,

@@ -308,13 +308,17 @@ impl<F: Flash> FlashOutbox<F> {
 
     /// Damage may have hidden the newest reports altogether, and the next would then take the serials of some
     /// that the group has. A hash shows that, but none can be taken across a hole, so it must be remembered.
-    fn doubt_what_follows_a_hole(&mut self) -> Result<(), FlashError> {
-        let is_hole = |index| self.with_report(index, |_| ()).is_none();
-        if self.state.doubtful_from == NO_DOUBT && (0..self.len()).any(is_hole) {
-            self.save(Checkpoint {
+    /// The hole may come later, and what hid those reports may have left no trace, so every boot is in doubt.
+    fn doubt_what_follows(&mut self) -> Result<(), FlashError> {
+        if self.state.doubtful_from == NO_DOUBT && self.state.position.is_some() {
+            let saved = self.save(Checkpoint {
                 doubtful_from: self.back,
                 ..self.state
-            })?;
+            });
+            let is_hole = |index| self.with_report(index, |_| ()).is_none();
+            if saved.is_err() && (0..self.len()).any(is_hole) {
+                return saved;
+            }
         }
         self.is_back_a_guess = false;
         Ok(())
@@ -348,7 +352,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<FlashError>> {
         PushError::check(report, self.len(), usize::MAX)?;
         if self.is_back_a_guess {
-            self.doubt_what_follows_a_hole()?;
+            self.doubt_what_follows()?;
         }
         if made == 0 {
             return self.append(Kind::Report, report);

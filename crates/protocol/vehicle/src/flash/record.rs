@@ -125,6 +125,11 @@ impl<F: Flash> Records<F> {
     /// Whether the ring is known to have passed over `sector` on its way through `span`, so that it has no report
     /// that is held. That it seems empty proves nothing, since it may be misread.
     pub fn was_passed_over(&self, sector: u32, span: Span) -> bool {
+        if (self.header_at(Place { sector, offset: 0 }))
+            .is_some_and(|it| it.kind == Kind::Checkpoint)
+        {
+            return true;
+        }
         let start_of = |sector| {
             self.header_at(Place { sector, offset: 0 })
                 .filter(|record| record.kind == Kind::Start)
@@ -136,15 +141,24 @@ impl<F: Flash> Records<F> {
             .take_while(|it| *it != span.first && span.contains(*it))
             .filter_map(start_of)
             .find(|record| record.serial > lap_began);
-        let came_from = start.and_then(|start| {
-            let body = self.body(&start, &mut [0; _])?.try_into().ok()?;
-            Some(u32::from_le_bytes(body))
-        });
+        let (Some(start), buffer) = (start, &mut [0; _]) else {
+            return false;
+        };
+        let came_from = self.body(&start, buffer).and_then(|it| it.try_into().ok());
+        let came_from = came_from.map(u32::from_le_bytes);
         let so_far = Span {
             last: sector,
             ..span
         };
-        came_from.is_some_and(|it| it != sector && so_far.contains(it))
+        let is_earlier = |it: &u32| *it != sector && so_far.contains(*it);
+        // After power cuts the ring may have come from a sector that got no report, and has since been erased.
+        let earlier = (0..self.geometry.sectors).filter(is_earlier);
+        came_from.as_ref().is_some_and(is_earlier)
+            || earlier.flat_map(|it| self.in_sector(it)).any(|it| {
+                it.kind == Kind::Report
+                    && it.serial + 1 == start.serial
+                    && self.body(&it, buffer).is_some()
+            })
     }
 
     /// Every record in the flash, starting at `place`. Some may come twice.

@@ -83,9 +83,12 @@ impl Scan {
                 {
                     (self.state.front, self.state.position) = (record.serial, Some(position));
                 }
-                // Its body is seldom needed, but a wrong bit there is a sign of wear too.
-                if record.kind == Kind::Start {
-                    records.body(&record, buffer);
+                // A start that a power cut tore cannot say which sectors were passed over, so its sector is begun again.
+                if record.kind == Kind::Start
+                    && records.body(&record, buffer).is_none()
+                    && records.tail(record.end) == Tail::Erased
+                {
+                    break;
                 }
                 // Of two sectors that end at the same serial, the newer began at the higher.
                 let back = record.serial + u64::from(record.kind == Kind::Report);

@@ -147,7 +147,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if outbox_end > front + self.outbox.countable() as u64
             && let Some(position) = self.outbox.position()
         {
-            // The hole that these were pushed behind was a misread. Once they are sent, the group's count is of them.
+            // These were pushed after a boot. Once they are sent, the group's count is of them.
             // If this fails, the worst that can follow is that some are saved twice.
             let _ = self.outbox.number_from(position);
         }

@@ -138,3 +138,32 @@ fn flash_that_is_too_small_is_refused() {
     let opened = FlashOutbox::open(Chip::new(3, 8).powered(), &OWNER);
     assert_eq!(opened.err(), Some(FlashError::Geometry));
 }
+
+/// Bug 1363.
+#[test]
+fn checkpoints_can_be_written_after_any_run_of_power_cuts() {
+    for seed in 0..600 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut chip = Chip::new(4 + seed as u32 % 2, 8);
+        for boot in 0..60 {
+            let (mut outbox, shared) = chip.boot();
+            let had_position = outbox.position().is_some();
+            shared.0.borrow_mut().power = 2048 * rng.random_range(0..2) + rng.random_range(2..700);
+            while shared.0.borrow().power > 1 {
+                match rng.random_range(0..10) {
+                    0 => _ = outbox.release(rng.random_range(0..=outbox.len()), Default::default()),
+                    1..5 => _ = outbox.number_from(Default::default()),
+                    _ => drop(outbox.push(&vec![7; rng.random_range(100..400)])),
+                }
+                if rng.random_bool(0.02) {
+                    break;
+                }
+            }
+            chip = shared.copy();
+            let (mut outbox, _) = chip.boot();
+            assert!(outbox.position().is_some() || !had_position, "seed {seed}");
+            let is_written = (0..20).all(|_| outbox.number_from(Default::default()).is_ok());
+            assert!(is_written, "seed {seed}, boot {boot}");
+        }
+    }
+}
