@@ -18,6 +18,9 @@ struct Options {
     /// Run storms of restores and recoveries instead. Each takes far longer.
     #[arg(long)]
     restores: bool,
+    /// Have most vehicles make only one or two different reports, and some of those urgent.
+    #[arg(long, conflicts_with = "restores")]
+    alike: bool,
     #[command(flatten)]
     trace: wrenfield_simulation::Trace,
 }
@@ -27,6 +30,7 @@ fn main() -> ExitCode {
         seeds,
         first,
         restores,
+        alike,
         trace,
     } = Options::parse();
     if trace.on {
@@ -40,6 +44,7 @@ fn main() -> ExitCode {
     }
     let storms = match restores {
         true => wrenfield_simulation::storms_of_restores,
+        false if alike => wrenfield_simulation::storms_of_alike_reports,
         false => wrenfield_simulation::storms,
     };
     let (tally, failures) = storms(first..first + seeds, trace);

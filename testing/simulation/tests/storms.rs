@@ -1,6 +1,6 @@
 //! Random overlapping faults. `.ci/run` runs several hundred more seeds than this.
 
-use wrenfield_simulation::{Trace, storm, storms};
+use wrenfield_simulation::{Trace, storm, storms, storms_of_alike_reports};
 
 #[test]
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
@@ -36,6 +36,16 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
         tally.reports_fed > 0 && tally.expiries_seen > 0,
         "the data calls were not tested: {tally:?}"
     );
+}
+
+#[test]
+fn so_they_do_when_reports_are_nearly_all_alike() {
+    let (tally, failures) = storms_of_alike_reports(0..8, Trace::default());
+    assert!(
+        failures.is_empty(),
+        "replay one with `--alike`: {failures:#?}"
+    );
+    assert!(tally.reports > 0, "nothing was tested: {tally:?}");
 }
 
 #[test]
