@@ -434,9 +434,12 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
         self.state.front += count as u64;
         self.state.position = Some(position);
-        if core::mem::replace(&mut self.state.doubtful_from, NO_DOUBT) != NO_DOUBT {
-            // If this fails, the worst that a reboot can do is to have some reports saved twice.
-            let _ = self.save(self.state);
+        if self.state.doubtful_from != NO_DOUBT {
+            // If this fails, it is tried again before any of those reports is sent.
+            let _ = self.save(Checkpoint {
+                doubtful_from: NO_DOUBT,
+                ..self.state
+            });
         }
         if self.is_empty() {
             // The mark spares a round trip after a reboot. Nothing else depends on it.

@@ -148,8 +148,11 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             && let Some(position) = self.outbox.position()
         {
             // These were pushed after a boot. Once they are sent, the group's count is of them.
-            // If this fails, the worst that can follow is that some are saved twice.
-            let _ = self.outbox.number_from(position);
+            // Until that is stored they must wait, or a hole would have some saved twice.
+            if self.outbox.number_from(position).is_err() {
+                self.close(now);
+                return None;
+            }
         }
 
         let limit = if is_tight {
