@@ -43,7 +43,7 @@ pub(super) fn seek(
     let (end, inherited) = (session.position.next, index.inherited(id, memtable));
     if let Some(parent) = state.parent_with_lost_spans(from..until) {
         return Sought::InParent(parent);
-    } else if from > session.heard_by() {
+    } else if from > until || from > session.heard_by() {
         return Sought::At(end);
     } else if from < timeline.starts.max(GroupTime(1)) {
         // A query from there is told where the session's history now starts.
