@@ -18,3 +18,5 @@ We found two causes, and there must be another.
 Neither was kept. Next, remove the burst: send the control group's entries as patches, or to one follower at a time.
 
 `known_issue_1280_a_burst_that_seldom_comes_keeps_nobody_out`, in `simulation/tests/congestion.rs`, shows it.
+
+It is not new: at 106b786b the strict test fails 8 of the seeds 1 to 12.
