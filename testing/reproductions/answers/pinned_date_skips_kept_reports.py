@@ -5,7 +5,7 @@ import sys
 import time
 
 from erasure_rig import until
-from group import need, verdict
+from group import is_refused, need, verdict
 from restore_rig import Fleet
 
 g = Fleet([1] * 5, shim=True).found()
@@ -39,6 +39,6 @@ done = feed()
 need(g.report("van", ["new"], patience=60), "acks")
 again = feed()
 verdict(
-    done.returncode == 0,
+    not is_refused(done, "expired unread"),
     f"a query gives {g.query('van')}; the feed exits {done.returncode} with {done.stdout + done.stderr!r}, then {again.returncode} with {again.stdout!r}",
 )

@@ -34,6 +34,6 @@ if CONTROL:
 until(lambda: None not in (feed.poll(), sink.poll()) or "c" in feed.payloads() and kafka.records(), 240)
 print(feed.said(), sink.said()[-300:], sep="\n")
 verdict(
-    None in (feed.poll(), sink.poll()),
+    not all(it.poll() and "expired unread" in it.said() for it in (feed, sink)),
     f"the feed's exit is {feed.poll()}, with {feed.payloads()}; the sink's is {sink.poll()}, with numbers {[it['seq'] for it in kafka.records()]}",
 )

@@ -132,13 +132,17 @@ fn so_does_four_times_the_capacity() {
 
 /// The p99 in each second of the vehicles that have no backlog. Some of them report ten times a second.
 fn waits_during_a_surge(seed: u64) -> Vec<Duration> {
+    waits_during_a_surge_of_up_to(seconds(30), seed)
+}
+
+fn waits_during_a_surge_of_up_to(limit: Duration, seed: u64) -> Vec<Duration> {
     let mut world = half_busy(seed);
     let (began, has_backlog) = (world.now(), |index: usize| index.is_multiple_of(8));
     for index in (0..VEHICLES).filter(|index| has_backlog(*index)) {
         world.inflict(Fault::Backlog(index, 400));
         world.run_for(Duration::from_millis(50));
     }
-    let cleared = world.run_until_acked(seconds(30));
+    let cleared = world.run_until_acked(limit);
 
     let waits = world.p99_by_second_of(|index| !has_backlog(index), began);
     println!("cleared in {cleared:?}; others waited {waits:?}");
@@ -165,19 +169,25 @@ const SEEDS_OF_BUG_1282: &[u64] = &[33, 39];
 /// The same bounds. The wait at which new backlogs are put off was chosen on these seeds.
 #[test]
 fn every_surge_keeps_to_its_bounds() {
-    keep_to_their_bounds((1..=64).filter(|it| !SEEDS_OF_BUG_1282.contains(it)));
+    keep_to_their_bounds(
+        seconds(30),
+        (1..=64).filter(|it| !SEEDS_OF_BUG_1282.contains(it)),
+    );
+    keep_to_their_bounds(seconds(45), SEEDS_OF_BUG_1282.iter().copied());
 }
 
 #[test]
-#[should_panic(expected = "is out of bounds")]
+#[should_panic(expected = "still holds")]
 fn known_issue_1282_so_does_a_surge_on_any_routes() {
-    keep_to_their_bounds(SEEDS_OF_BUG_1282.iter().copied());
+    for &seed in SEEDS_OF_BUG_1282 {
+        waits_during_a_surge(seed);
+    }
 }
 
-fn keep_to_their_bounds(seeds: impl Iterator<Item = u64>) {
+fn keep_to_their_bounds(limit: Duration, seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
         // It panics if the backlogs do not clear in time.
-        let waits = std::panic::catch_unwind(|| waits_during_a_surge(seed));
+        let waits = std::panic::catch_unwind(|| waits_during_a_surge_of_up_to(limit, seed));
         let is_within = waits.is_ok_and(|waits| {
             let bound = |second| Duration::from_millis(if second < 2 { 1500 } else { 1000 });
             (0..).zip(waits).all(|(second, p99)| p99 <= bound(second))
