@@ -55,13 +55,26 @@ static void flash_write(void *context, uint32_t address, const uint8_t *bytes, s
 
 static void flash_erase(void *context, uint32_t address) { memset((uint8_t *)context + address, 0xff, SECTOR_BYTES); }
 
-/* The element takes a public key, and answers 1 and the shared secret, or 0 alone. */
+static uint8_t element_byte(void) {
+    uint8_t byte;
+    while (!uart_get(SECURE_ELEMENT, &byte)) {}
+    return byte;
+}
+
+/* The element takes "agree" and a public key. It repeats that key, then answers 1 and the shared secret, or 0 alone.
+ * A reset of the board does not stop it, so all or part of an answer to the last boot may come first. */
 static bool agree(void *context, const uint8_t peer[32], uint8_t shared[32]) {
-    uint8_t is_done;
+    for (const char *word = "agree"; *word; word++) uart_put(SECURE_ELEMENT, *word);
     for (int at = 0; at < 32; at++) uart_put(SECURE_ELEMENT, peer[at]);
-    while (!uart_get(SECURE_ELEMENT, &is_done)) {}
-    for (int at = 0; is_done && at < 32;) at += uart_get(SECURE_ELEMENT, &shared[at]);
-    return is_done;
+    uint8_t echo[32];
+    for (int at = 0; at < 32; at++) echo[at] = element_byte();
+    while (memcmp(echo, peer, 32)) {
+        memmove(echo, echo + 1, 31);
+        echo[31] = element_byte();
+    }
+    if (!element_byte()) return false;
+    for (int at = 0; at < 32; at++) shared[at] = element_byte();
+    return true;
 }
 
 const wrenfield_credentials *const board_credentials = (const wrenfield_credentials *)PSRAM;

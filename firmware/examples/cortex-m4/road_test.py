@@ -18,6 +18,8 @@ import time
 wrenfield, address, image, vehicle, credentials, *element_key = sys.argv[1:]
 TIMEOUT_S = 120
 RAM_BYTES = 24 * 1024
+AGREE = b"agree"
+BASE_POINT = b"\x09".ljust(32, b"\0")
 X25519_DER_PREFIX = bytes.fromhex("302a300506032b656e032100")
 
 
@@ -53,15 +55,27 @@ class Tracker:
         self.radio = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.radio.connect((host, int(port)))
         self.agreements, self.bytes_sent, self.has_coverage = 0, 0, True
+        self.unread_from, self.is_element_busy = None, threading.Event()
         for part in (self.uplink, self.downlink, self.secure_element):
             threading.Thread(target=part, daemon=True).start()
 
+    def element_requests(self):
+        """A reset may cut one short, so the next may begin at any byte."""
+        last = bytes(len(AGREE) + 32)
+        while byte := self.element.recv(1):
+            last = last[1:] + byte
+            if last.startswith(AGREE):
+                yield last.removeprefix(AGREE)
+
     def secure_element(self):
-        while peer := self.element.recv(32, socket.MSG_WAITALL):
+        late = b""
+        for peer in self.element_requests():
+            self.element.sendall(late)
+            late = b""
             self.agreements += 1
             # It misses the first hello, and the first welcome.
             if self.agreements in (2, 4):
-                self.element.sendall(b"\0")
+                self.element.sendall(peer + b"\0")
                 continue
             derive = [
                 "openssl",
@@ -74,7 +88,22 @@ class Tracker:
                 "-peerkey",
                 "/dev/stdin",
             ]
-            self.element.sendall(b"\1" + subprocess.check_output(derive, input=X25519_DER_PREFIX + peer))
+            answer = peer + b"\1" + subprocess.check_output(derive, input=X25519_DER_PREFIX + peer)
+            if self.unread_from is None or peer == BASE_POINT:
+                self.element.sendall(answer)
+            else:
+                late, self.unread_from = answer[self.unread_from :], None
+                self.is_element_busy.set()
+
+    def reset_during_a_hello(self, unread_from):
+        """The element's answer, from that byte on, reaches the next boot."""
+        self.unread_from = unread_from
+        self.monitor.sendall(b"system_reset\n")
+        self.wait_for("booted")
+        assert self.is_element_busy.wait(TIMEOUT_S), "it began no handshake"
+        self.is_element_busy.clear()
+        self.monitor.sendall(b"system_reset\n")
+        self.wait_for("booted")
 
     def uplink(self):
         unfinished = b""
@@ -184,6 +213,11 @@ assert tracker.wait_for("command") == len("next")
 tracker.report(1)
 seen = map(json.loads, command("command", "status", vehicle, "--json").splitlines())
 assert next(seen)["state"] == "done"
+
+# A reset does not stop the secure element, and its late answer must not be taken for the next.
+for unread_from in (0, 1, -16) if element_key else ():
+    tracker.reset_during_a_hello(unread_from)
+    tracker.report(1)
 
 assert command("query", vehicle).splitlines() == tracker.reports
 assert bool(tracker.agreements) == bool(element_key)

@@ -91,13 +91,20 @@ static void on_console_byte(uint8_t byte) {
     }
 }
 
+/* Says why the library would not start. */
+static void require(wrenfield_status status) {
+    if (status == WRENFIELD_OK) return;
+    console_say("panic", status);
+    board_reset();
+}
+
 int main(void) {
     wrenfield_platform platform = board_platform();
-    if (wrenfield_init(&vehicle, board_credentials, &platform) != WRENFIELD_OK) wrenfield_panic();
+    require(wrenfield_init(&vehicle, board_credentials, &platform));
     platform = board_urgent_flash();
-    if (wrenfield_init_urgent(&vehicle, &platform) != WRENFIELD_OK) wrenfield_panic();
+    require(wrenfield_init_urgent(&vehicle, &platform));
     platform = board_inbox_flash();
-    if (wrenfield_init_inbox(&vehicle, &inbox, &platform) != WRENFIELD_OK) wrenfield_panic();
+    require(wrenfield_init_inbox(&vehicle, &inbox, &platform));
     wrenfield_hold_for(&vehicle, HOLD_MS);
     console_say("booted", wrenfield_pending(&vehicle));
     announce_command();
