@@ -8,3 +8,5 @@ By reading, two forks that had each replaced a key once kept whichever key the b
 Both now use `state/endings.rs`. A session only moves up in (keys given, revoked), as credentials do. Two different keys at one count revoke it. A fork may end a key and never gives one, since no disk is tagged.
 
 The tests are in that file, and `histories/restore_revokes_a_van_whose_new_key_was_backed_up.py`.
+
+The storms of restores do not yet make these endings. [A patch](endings-in-storms-of-restores.patch) that adds them failed on revoked readers, perhaps since the simulated restore carries no credentials. That is not confirmed.
