@@ -55,10 +55,11 @@ pub fn ensure_no_cursors_are_lost(
         .clone()
         .set("isolation.level", "read_uncommitted")
         .create()?;
-    let is_used = |topic| has_had_records(topic, &consumer);
+    let has_cursors = || has_a_partition(cursors, &consumer, |(low, high)| high > low);
+    let has_had_reports = || has_a_partition(reports, &consumer, |(_, high)| high > 0);
     // The cursors are looked at again, since another lane may have begun meanwhile.
     ensure!(
-        is_used(cursors)? || !is_used(reports)? || is_used(cursors)?,
+        has_cursors()? || !has_had_reports()? || has_cursors()?,
         Permanent(format!(
             "{reports} has had records, but {cursors} has no cursors, so reports would be delivered a second time; \
              give the --cursor-topic of the earlier runs, or accept the repeats with --begin-again"
@@ -67,7 +68,12 @@ pub fn ensure_no_cursors_are_lost(
     Ok(())
 }
 
-fn has_had_records(topic: &str, consumer: &BaseConsumer) -> anyhow::Result<bool> {
+/// `is_wanted` is given the watermarks of each.
+fn has_a_partition(
+    topic: &str,
+    consumer: &BaseConsumer,
+    is_wanted: fn((i64, i64)) -> bool,
+) -> anyhow::Result<bool> {
     let known = consumer.fetch_metadata(Some(topic), TIMEOUT)?;
     match known
         .topics()
@@ -79,7 +85,7 @@ fn has_had_records(topic: &str, consumer: &BaseConsumer) -> anyhow::Result<bool>
         Some(code) => return Err(KafkaError::MetadataFetch(code).into()),
     }
     for partition in known.topics().iter().flat_map(|it| it.partitions()) {
-        if consumer.fetch_watermarks(topic, partition.id(), TIMEOUT)?.1 > 0 {
+        if is_wanted(consumer.fetch_watermarks(topic, partition.id(), TIMEOUT)?) {
             return Ok(true);
         }
     }

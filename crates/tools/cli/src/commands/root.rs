@@ -216,7 +216,9 @@ impl Roll {
         let visitor = group.showing(&Authority::visitor(paths, &self.key)?);
         let mut answers = survey::ask_each(&visitor, &servers, |server| match server.health() {
             Err(error) if survey::distrusts_our_root(&error) => Ok(true),
-            Err(error @ api::Error::Unreachable { .. }) => Err(error),
+            Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. })) => {
+                Err(error)
+            }
             _ => Ok(false),
         });
         servers.retain(|id, _| !answers.contains_key(id));

@@ -271,3 +271,26 @@ fn a_fleet_is_enrolled_from_a_file_whole_or_not_at_all() {
         assert_eq!(group.query(line["name"].as_str().unwrap()), van.reports);
     }
 }
+
+#[test]
+#[should_panic(expected = "the second query failed")]
+fn known_issue_1481_a_query_needs_no_other_callers_runtime() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    let (client, session, start) = (group.api(1), van.vehicle.session(), api::Start::From(0));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    runtime.block_on(async {
+        client.reports_async(session, start).await.unwrap();
+        // So that the connection goes back to the pool.
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+    });
+    client
+        .reports(session, start)
+        .expect("the second query failed");
+}
