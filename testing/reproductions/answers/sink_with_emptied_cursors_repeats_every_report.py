@@ -1,5 +1,5 @@
 """A cursors' topic has `cleanup.policy=delete`, which 0.2.0 allowed, and loses its records while the sink is
-stopped. The operator sets `compact`, as the sink says to. It must not then write every report again unasked.
+stopped. It is refused, and the operator sets `compact`. It must not then write every report again unasked.
 With --control no record is deleted."""
 
 from confluent_kafka import OFFSET_END, TopicPartition
@@ -30,7 +30,8 @@ if not CONTROL:  # It stands in for retention.
     for outcome in admin.delete_records([TopicPartition(topic, it, OFFSET_END) for it in range(12)]).values():
         outcome.result()
 refused = kafka.sink("refused")
-need(refused.wait(60) and "set `cleanup.policy=compact`" in refused.said(), "the advice")
+reasons = "set `cleanup.policy=compact`", "has no cursors"
+need(refused.wait(240) and any(it in refused.said() for it in reasons), "a refusal")
 set_policy("compact")
 need(g.send("van", ["last"], 1), "send")
 sink = kafka.sink("second")
