@@ -2,6 +2,7 @@
 guide says. `away`: it rolls its root while its paused store is away. The second's `bootstrap --yes` says that it stops the first, but
 both acknowledge. With --control the first does neither."""
 
+import contextlib
 import sys
 import time
 
@@ -9,6 +10,7 @@ from group import copy_live_store, verdict
 from restore_rig import Fleet, Restored
 from sources_rig import CONTROL, is_acknowledged, mount, say, tracker, unmount
 
+is_away = "away" in sys.argv and not CONTROL
 old = Fleet([1] * 5).found().with_archive()
 old.enroll("a")
 old.enroll("b")
@@ -24,11 +26,15 @@ if not CONTROL:
     else:
         unmount(first.lake)
         say(first, "root", "roll", f"{old.dir}/successor/root-1.key", "--yes", timeout=60)
-        mount(first.lake)
 for server in (servers := range(6, 11)):
     second.tune(server)
 second.start(*servers)
-if say(second, "bootstrap", "--yes").returncode:
+# Or it would be a race with the first's next backup, which shows its new root.
+with first.paused() if is_away else contextlib.nullcontext():
+    if is_away:
+        mount(first.lake)
+    is_refused = say(second, "bootstrap", "--yes").returncode
+if is_refused:
     verdict(False, "refused")
 second.await_health()
 time.sleep(75)

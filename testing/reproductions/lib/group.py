@@ -200,6 +200,15 @@ class Group:
         for server in servers:
             self.servers.pop(server).wait()
 
+    @contextlib.contextmanager
+    def paused(self):
+        for process in self.servers.values():
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+        yield
+        for process in self.servers.values():
+            process.send_signal(signal.SIGCONT)
+
     def restart_empty(self, *servers):
         self.kill(*(server for server in servers if server in self.servers))
         for server in servers:

@@ -5,7 +5,6 @@ import contextlib
 import glob
 import os
 import shutil
-import signal
 import time
 from collections import namedtuple
 
@@ -92,12 +91,8 @@ class History(Group):
 
         logs = lambda: get(self, "status", min(self.servers))[1]["logs"]
         wait_for("followers", lambda: all(has_caught_up(log) for name, log in logs() if name != "control"))
-        for process in self.servers.values():
-            process.send_signal(signal.SIGSTOP)
-            os.waitpid(process.pid, os.WUNTRACED)
-        yield
-        for process in self.servers.values():
-            process.send_signal(signal.SIGCONT)
+        with self.paused():
+            yield
 
     def new_moment(self):
         self.moments.append(Moment(f"{self.root}/moment{len(self.moments)}", sorted(self.servers)))

@@ -7,7 +7,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess as sp
 import sys
 import tempfile
@@ -111,12 +110,8 @@ class Fleet(Rig):
 
     def take_snapshots_while_running(self):
         self.copied = list(self.servers)
-        for process in self.servers.values():
-            process.send_signal(signal.SIGSTOP)
-            os.waitpid(process.pid, os.WUNTRACED)
-        self.copy_disks(snapshot=True)
-        for process in self.servers.values():
-            process.send_signal(signal.SIGCONT)
+        with self.paused():
+            self.copy_disks(snapshot=True)
 
     def copy_disks(self, snapshot):
         for server in self.copied:
