@@ -19,6 +19,7 @@ assert group.send("van", ["one"], via=1)
 group.kill(4, 5)
 assert group.send("van", ["two", "three"], via=1)
 group.kill(1, 2, 3)
+group.forget_having_run(1)
 group.restart_empty(1)
 while call(group, 1, "admin", "GET", "/v1/health")[0] != 200:
     time.sleep(0.2)

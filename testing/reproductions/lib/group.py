@@ -215,6 +215,15 @@ class Group:
             shutil.rmtree(self.data(server))
         self.start(*servers)
 
+    def forget_having_run(self, *servers):
+        """As on new machines, with copies of their folders from before the bootstrap. They must have stopped."""
+        group = Path(self.dir, "admin/group.id").read_text().strip()
+        for server in servers:
+            name = f"has-run.server-{server + self.renumbered}.group-{group}"
+            runtime_dirs = f"{self.root}/run{server}", f"/dev/shm/wrenfield-{os.geteuid()}"
+            for folder in os.path.dirname(self.config(server)), *runtime_dirs:
+                Path(folder, name).unlink(missing_ok=True)
+
     def must_restore(self, *options, **sources):
         if (done := self.restore(*options, **sources)).returncode:
             sys.exit(f"set-up failed: restore: {done.stderr}")

@@ -15,6 +15,7 @@ mod credentials;
 mod descriptors;
 mod error;
 mod handshakes;
+mod has_run;
 mod http;
 mod inbox;
 mod lives;

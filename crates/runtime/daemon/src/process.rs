@@ -20,7 +20,9 @@ use tracing::{info, warn};
 use crate::{
     Config, Error, clock,
     credentials::ServerCredentials,
-    descriptors, http,
+    descriptors,
+    has_run::HasRun,
+    http,
     inbox::{Inbox, Input},
     mesh::{Endpoint, copies::Dialler},
     pacer::{NextTurn, Pacer},
@@ -45,6 +47,7 @@ pub struct Process {
     pub founding: Directory,
     pub data_dir: DataDir,
     pub proofs: ProofKeeper,
+    pub has_run: HasRun,
     pub endpoint: Arc<Endpoint>,
     pub peer_listener: TcpListener,
     pub vehicles: VehicleSocket,
@@ -107,6 +110,7 @@ impl Process {
         info!(server = %id, vehicles = %bound, peers = %listen.peers, api = %listen.api, "listening");
         Ok(Self {
             proofs,
+            has_run: HasRun::read(&config, founding.group),
             config,
             secret,
             disk_key,

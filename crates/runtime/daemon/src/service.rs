@@ -193,6 +193,7 @@ impl<'p> Service<'p> {
             self.note_health();
             if !self.has_seen_the_group_begin && self.server.directory().version > 0 {
                 self.has_seen_the_group_begin = true;
+                self.process.has_run.note();
                 self.process.delete_first_checkpoints();
             }
         }
@@ -245,6 +246,9 @@ impl<'p> Service<'p> {
             // The server sees to this for the commands that it carries out.
             Call::ProbeArchive(..) if !self.server.may_take_commands() => {
                 call.refuse(Unavailable::NotCurrent)
+            }
+            Call::Ask(Request::InitialVoters, responder) if self.process.has_run.is_known() => {
+                responder.answer(Err(Refusal::HasRun))
             }
             Call::Ask(request, responder) => {
                 let time_left = responder.time_left(now);

@@ -1,6 +1,6 @@
 //! A group is founded once, and servers that its logs have left behind change nothing when they return.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use authority::Authority;
 use directory::{ServerId, Signed};
@@ -28,12 +28,47 @@ fn begin_bootstrap(group: &ManualGroup) -> BTreeMap<ServerId, Signed<api::Initia
     signed.map(|(id, it)| (id, authority.sign(it))).collect()
 }
 
+/// Where a server notes that its group has run: in its runtime directory, and in its own folder.
+fn notes_of(group: &ManualGroup, id: u16) -> [PathBuf; 2] {
+    let founding = group.paths.read_founding_file().unwrap();
+    let name = format!("has-run.server-{id}.group-{:016x}", founding.group);
+    [
+        group.shell.proof_file(id).with_file_name(&name),
+        group.paths.server_folder(ServerId(id)).join(&name),
+    ]
+}
+
+#[test]
+fn an_old_copy_of_the_authority_does_not_found_wiped_servers_again() {
+    // A reboot loses the first note, and a read-only folder never gets the second.
+    for lost in [0, 1] {
+        let mut group = ManualGroup::init();
+        let record = group.paths.dir().join("authority/bootstrap.json");
+        let old_record = fs::read(&record).unwrap();
+        group.shell.run("bootstrap");
+        group.send("first", 1, 100).succeeds();
+        let notes = INITIAL_VOTERS.map(|id| notes_of(&group, id));
+        wait_until("the notes", || notes.iter().flatten().all(|it| it.exists()));
+
+        for notes in notes {
+            fs::remove_file(&notes[lost]).unwrap();
+        }
+        group.restart_empty(&INITIAL_VOTERS);
+        fs::write(&record, old_record).unwrap();
+
+        assert_mentions(&group.shell.refuse("bootstrap"), &["has run before"]);
+    }
+}
+
 #[test]
 fn an_empty_server_begins_no_log_and_probes_no_store_on_an_admins_word() {
     let mut group = ManualGroup::init();
     group.shell.run("bootstrap");
     group.send("first", 1, 100).succeeds();
-    group.kill(&[2, 3, 4, 5]);
+    group.kill(&INITIAL_VOTERS);
+    for note in notes_of(&group, 1) {
+        fs::remove_file(note).ok();
+    }
     group.restart_empty(&[1]);
     let server = group.api(1);
 

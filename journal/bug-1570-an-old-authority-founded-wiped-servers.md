@@ -1,0 +1,14 @@
+# Bug 1570: an old copy of the authority founded wiped servers again
+
+Status: fixed, wherever any trace of the group is left on a machine. Known from reading, and then shown on real servers.
+
+Every data directory is wiped, and `bootstrap` is run from a backup of `authority/` that was made before the first one. It exited 0. The empty group had the lost one's id, served revoked vehicles, and answered queries with nothing.
+
+**Cause.** The only record of the bootstrap outside the data directories was in `authority/`.
+
+**Fix.** Once its group has begun, each server writes an empty file in its runtime directory, and another in its own folder if it may. A server that starts with either refuses to be an initial voter, and one refusal stops the command.
+
+**What no fix can reach.** The systemd unit makes the server's folder read-only, and a reboot empties the runtime directory. If that holds for every machine, or all are new, then every byte that the servers and the command can read is as it was before the first bootstrap, which had to succeed.
+To let the service write beside its keys would weaken the unit for everyone. [Bug 663](guarding-the-archive.md) still keeps such a group from the old store.
+
+**Tests.** `an_old_copy_of_the_authority_does_not_found_wiped_servers_again`, and the first half of `archive/second_bootstrap_takes_the_archive.py`. Three older tests of empty servers now delete these files first, so that they reach the guards behind them.
