@@ -346,7 +346,7 @@ paths:
     post:
       operationId: cancelCommand
       summary: End a command for the vehicles that have never been offered it
-      description: The others are refused with `may_have_arrived`.
+      description: The others are refused with `may_have_arrived`. So are all that were sent within 30 days after a restore or an unsafe recovery.
       requestBody: *selection
       responses: *commands
 
@@ -1071,7 +1071,7 @@ components:
       required: [commands, refused]
       properties:
         results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. It is left out if false." }
-        last_missed: { type: string, description: "With `results_missed`, the place of the latest such result. A new reader has missed nothing while this stays as its first page gave it." }
+        last_missed: { type: string, description: "With `results_missed`, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than on its first page." }
         commands:
           type: array
           items:
@@ -1080,7 +1080,7 @@ components:
             properties:
               session: { $ref: "#/components/schemas/Session" }
               id: { $ref: "#/components/schemas/CommandId" }
-              sender: { type: string }
+              sender: { type: string, description: "Empty, with `issued_ms` 0, if the group has only the result." }
               setting: { type: string }
               issued_ms: { $ref: "#/components/schemas/Time" }
               expires_ms: { $ref: "#/components/schemas/Time" }

@@ -143,6 +143,9 @@ class CommandJudge:
             self.binds(t, e) for t in [command.first(), *(it["t1"] for it in command.of["offered"])]
         )
 
+    def is_after_a_loss(self, e):
+        return self.h(e) or any(it["t0"] < e["t1"] for it in self.main.of["unsafe_recovery_ended"])
+
     def may_be_forgotten(self, command, e):
         """A mailbox keeps those that ended last. An erasure, or a restore's loss, can change that order."""
         pending_at = max(it for it in command.pending_at if it < e["t1"])
@@ -188,6 +191,8 @@ class CommandJudge:
         for earlier in self.known(command, e):
             if earlier not in ENDED and state != "missing" and self.may_be_held(command, e):
                 continue  # A release queues it again, since the vehicle may have a new tracker.
+            if state == "done" and earlier in NEVER_OFFERED - {"cancelled"} and self.h(e):
+                continue  # It may be a repeat of one that the restore lost. `check_never_offered` judges that.
             if state != earlier and state not in BECOMES.get(earlier, ()):
                 return self.fail(promise, e, f"van{command.v}'s {command.id} was {earlier}, and is {state}")
 
@@ -195,8 +200,10 @@ class CommandJudge:
         for it in e["told"]:
             command, state = self.command(it), it["state"]
             facts = {"setting": "", **it}
+            is_only_a_result = state == "done" and not it["sender"] and self.is_after_a_loss(e)
             if not command or not any(
-                all(facts[key] == value for key, value in content.items() if key != "payload")
+                is_only_a_result
+                or all(facts[key] == value for key, value in content.items() if key != "payload")
                 for content in command.contents
             ):
                 self.fail(SIGNED, e, f"nobody signed {it}")
@@ -209,11 +216,12 @@ class CommandJudge:
                 if it.get("result") or not self.may_be_erased(command, e):
                     self.fail(DURABLE, e, f"the result of {it} was {results}")
             if state in NEVER_OFFERED:
-                self.check_never_offered(command, e)
+                self.check_never_offered(command, state, e)
 
-    def check_never_offered(self, command, e):
+    def check_never_offered(self, command, state, e):
         """A restore may lose a cancel. It may also lose the command, which a repeat then queues as new."""
         is_new = self.h(e) and any(self.main.disaster < t0 < e["t1"] for t0, _ in command.calls["send"])
+        is_new = is_new and (state != "cancelled" or self.may_be_erased(command, e))
         for offer in command.of["offered"]:
             if self.binds(e["t1"], offer) or self.h(offer) < self.h(e) and not is_new:
                 at = offer["t1"] - self.main.began
@@ -247,7 +255,8 @@ class CommandJudge:
             return (
                 is_replaced or was_barred and not self.known(command, e) or self.may_be_forgotten(command, e)
             )
-        return reason == "may_have_arrived" and not self.known(command, e) & NEVER_OFFERED
+        surely_unoffered = {"cancelled"} if self.is_after_a_loss(e) else NEVER_OFFERED
+        return reason == "may_have_arrived" and not self.known(command, e) & surely_unoffered
 
     def on_mail_page(self, e):
         self.on_told(e)

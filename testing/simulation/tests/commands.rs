@@ -462,11 +462,6 @@ fn replaced_settings_do_not_cost_a_late_result() {
 #[test]
 fn the_feed_says_if_its_cursor_is_behind_a_forgotten_result() {
     let mut world = small(26);
-    let follow = |world: &mut World, after, only_from: Option<&str>| {
-        let (shard, only_from) = (world.shard_of(0), only_from.map(Into::into));
-        let cursor = mail::Cursor { shard, after };
-        world.call_mailboxes(mail::Request::Follow { cursor, only_from })
-    };
     finish_jobs(&mut world, 1);
     let read = follow(&mut world, 0, None).next[0].after;
     finish_jobs(&mut world, 2);
@@ -896,4 +891,150 @@ fn an_unsafe_recovery_holds_commands() {
 
     assert_eq!(states(&mut world, 0), [State::Held]);
     assert_eq!(world.audit_commands(true), 1);
+}
+
+/// Vehicle 0 has this setting open, and the group has lost all record of it.
+fn lose_a_command(seed: u64, by_a_restore: bool) -> (World, Sending) {
+    let mut world = running(seed, Shape::calm(5, 1, 4));
+    world.finish_commands(false);
+    let hand_over = |world: &mut World| {
+        let sending = world.sign_command([0], "door", b"unlock", HOUR);
+        assert_eq!(submit(world, &sending), [None]);
+        world.check_mailbox(0);
+        world.run_for(15 * SECOND);
+        assert_eq!(world.commands_handed_to(0), [sending.heading.id]);
+        sending
+    };
+    let sending;
+    if by_a_restore {
+        world.set_archive(Archive::new("lake".into(), 3));
+        world.run_for(2 * TIMEOUT);
+        let backups = world.backups();
+        sending = hand_over(&mut world);
+        let new = world.restore_from(backups);
+        world.start_new_group(new);
+        world.publish_sender(false);
+    } else {
+        let (lost, kept) = ([1, 2, 3].map(ServerId), [4, 5].map(ServerId));
+        kept.iter()
+            .for_each(|id| world.inflict(Fault::CutPower(*id)));
+        world.run_for(15 * SECOND);
+        sending = hand_over(&mut world);
+        lost.iter()
+            .for_each(|id| world.inflict(Fault::CutPower(*id)));
+        kept.iter()
+            .for_each(|id| world.inflict(Fault::Restart(*id, OnDisk::Kept)));
+        world.run_for(10 * SECOND);
+        world.inflict(Fault::UnsafeRecovery(lost.into()));
+        (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    }
+    world.run_until_whole(2 * TIMEOUT);
+    assert_eq!(states(&mut world, 0), []);
+    (world, sending)
+}
+
+fn repeat(world: &mut World, first: &Sending) {
+    let again = sign_again(world, first);
+    let again = world.sign_as_given(again.heading.with(&again.payload), [0]);
+    assert_eq!(submit(world, &again), [None]);
+}
+
+fn finish_what_is_open(world: &mut World) {
+    world.finish_commands(true);
+    world.run_for(TIMEOUT);
+}
+
+/// Bug 1441.
+#[test]
+fn a_command_that_a_restore_lost_cannot_be_cancelled_and_its_repeat_gets_its_result() {
+    let ends: [fn(&mut World, CommandId); 3] = [
+        |_, _| {},
+        |world, id| {
+            world.act_on(0, Action::Abandon, Some(id));
+            assert_eq!(states(world, 0), [State::Abandoned]);
+        },
+        |world, _| (0..=MAX_PENDING).for_each(|_| _ = send(world, 0, "door", b"lock")),
+    ];
+    for (end, by_a_restore) in ends.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (mut world, first) = lose_a_command(39, by_a_restore);
+        let (id, refused) = (first.heading.id, Some(Refused::MayHaveArrived));
+        split_shard_of(&mut world, 0);
+        assert_eq!(cancel_as(&mut world, "another", id), refused);
+        repeat(&mut world, &first);
+        assert_eq!(cancel_as(&mut world, "dispatch", id), refused);
+
+        end(&mut world, id);
+        finish_what_is_open(&mut world);
+
+        let found = world.act_on(0, Action::Look, Some(id)).commands;
+        assert!(matches!(&found[..], [it] if it.progress.result.is_some()));
+    }
+}
+
+#[test]
+fn cancels_succeed_again_once_all_that_a_restore_lost_has_expired() {
+    let (mut world, _) = lose_a_command(42, true);
+    let later = 31 * 24 * HOUR;
+    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::CutPower(id)));
+    set_clocks(&mut world, later.as_secs() as i64);
+    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(TIMEOUT);
+
+    let sending = world.sign_command([0], "", b"lock", later + HOUR);
+    assert_eq!(submit(&mut world, &sending), [None]);
+    assert_eq!(cancel_as(&mut world, "dispatch", sending.heading.id), None);
+}
+
+fn follow(world: &mut World, after: u64, only_from: Option<&str>) -> mail::Answer {
+    let (shard, only_from) = (world.shard_of(0), only_from.map(Into::into));
+    let cursor = mail::Cursor { shard, after };
+    world.call_mailboxes(mail::Request::Follow { cursor, only_from })
+}
+
+/// Bug 1442.
+#[test]
+fn the_result_of_a_command_that_a_restore_lost_is_kept_and_a_repeat_claims_it() {
+    for by_a_restore in [true, false] {
+        let (mut world, first) = lose_a_command(40, by_a_restore);
+        let results_fed = |world: &mut World| {
+            [None, Some("dispatch"), Some("another")].map(|reader| {
+                let page = follow(world, 0, reader);
+                assert_eq!(page.last_missed, None);
+                let commands = page.outcomes.into_iter().flat_map(|it| it.commands);
+                commands.filter_map(|it| it.progress.result).count()
+            })
+        };
+
+        finish_what_is_open(&mut world);
+        assert_eq!(results_fed(&mut world), [1, 0, 0]);
+
+        repeat(&mut world, &first);
+        assert_eq!(results_fed(&mut world), [1, 1, 0]);
+        assert_eq!(states(&mut world, 0), [State::Done]);
+    }
+}
+
+/// Bug 1443.
+#[test]
+fn the_feeds_mark_rises_for_any_unread_result_that_is_forgotten_and_for_no_other() {
+    let mut world = running(41, Shape::calm(3, 2, 30));
+    let busy = (1..30).find(|it| world.shard_of(*it) == world.shard_of(0));
+    let busy = busy.unwrap();
+    finish_jobs(&mut world, 2);
+    let read = follow(&mut world, 0, None).next[0].after;
+    for _ in 0..34 {
+        send(&mut world, busy, "", b"job");
+        drive(&mut world, busy);
+    }
+    let marks = |world: &mut World| {
+        [0, read].map(|after| follow(world, after, None).last_missed.unwrap().after)
+    };
+    let before = marks(&mut world);
+
+    finish_jobs(&mut world, 1);
+    split_shard_of(&mut world, 0);
+
+    let after = marks(&mut world);
+    assert!(after[0] > before[0]);
+    assert_eq!(after[1], before[1]);
 }

@@ -297,7 +297,7 @@ pub struct Answer {
     pub outcomes: Vec<Outcome>,
     /// For [`Request::Follow`]: where to go on. There are two if the shard has split.
     pub next: Vec<Cursor>,
-    /// For the same: the place of the latest result that has been forgotten, if that is after the cursor.
+    /// For the same: the place that the feed had reached when it last forgot a result from after the cursor.
     #[serde(with = "directory::since_v3")]
     pub last_missed: Option<Cursor>,
 }

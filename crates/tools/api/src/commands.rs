@@ -154,7 +154,7 @@ pub struct Commands {
     /// Of the feed: a result that came after the cursor has been forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub results_missed: bool,
-    /// With that, the place of the latest such result. A new reader has missed nothing while this stays as its first page gave it.
+    /// With that, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than on its first page.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_missed: Option<CursorText>,
 }
@@ -167,7 +167,7 @@ pub struct CommandStatus {
     pub session: SessionId,
     /// As it was signed, like the next four.
     pub id: CommandId,
-    /// The name of the credential that signed it.
+    /// The name of the credential that signed it. It is empty, and `issued_ms` is 0, if the group has only the result.
     pub sender: String,
     /// Empty for a job.
     #[serde(default, skip_serializing_if = "String::is_empty")]

@@ -14,7 +14,7 @@ use types::mail::{Heading, Progress, Sending, State, Status, Totals};
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
 
 use super::{
-    mail_marks::{ANY_SENDER, Marks},
+    mail_marks::{Forgetting, Marks},
     spent_ids::{Fate, MAX_SPENT_IDS, SPENT_ID_BYTES, Spent, SpentIds},
 };
 
@@ -122,8 +122,11 @@ pub(crate) enum Change {
         Spent,
     ),
     Mark(#[serde(serialize_with = "since_v3::variant")] Marks),
-    /// This vehicle has given a result for a letter that is forgotten, so the feed's readers have missed one.
-    MissResult(#[serde(serialize_with = "since_v3::variant")] SessionId),
+    /// This sender's feed lacks the result of that change. `None` stands for one that has only now come.
+    MissResult(
+        #[serde(serialize_with = "since_v3::variant")] String,
+        Option<u64>,
+    ),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -352,9 +355,11 @@ impl Mailboxes {
                 self.marks.add(marks);
                 self.marks.make_room(date);
             }
-            Change::MissResult(_) => {
-                let number = self.next_change();
-                self.marks.add(&Marks::of_a_result(ANY_SENDER, number));
+            Change::MissResult(ref sender, result) => {
+                let at = self.next_change();
+                let result = result.unwrap_or(at);
+                self.marks
+                    .add(&Marks::of_a_result(sender, Forgetting { at, result }));
             }
         }
     }

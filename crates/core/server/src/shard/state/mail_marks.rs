@@ -8,13 +8,15 @@ use wire::CommandId;
 
 /// Each page of a split has them all, which is about 120 kB.
 const MAX_ROLLOUTS: usize = 4096;
-/// Stands for a sender whose name is forgotten.
-pub(super) const ANY_SENDER: &str = "";
+/// Stands for a sender whose name is forgotten or lost.
+pub(crate) const ANY_SENDER: &str = "";
+/// For each sender. Beyond this the oldest two become one, which may fail a first reading that has missed nothing.
+const MAX_FORGETTINGS: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Marks {
-    /// For each sender, the number of the latest change whose result has been forgotten.
-    results: BTreeMap<String, u64>,
+    /// For each sender, oldest first. None is kept once a later result has been forgotten after it.
+    results: BTreeMap<String, Vec<Forgetting>>,
     /// Settings that were sent to many vehicles and replaced. One entry stands for that id in all their mailboxes.
     rollouts: BTreeMap<CommandId, Rollout>,
 }
@@ -25,9 +27,17 @@ pub(crate) struct Rollout {
     pub expires: WallTime,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Forgetting {
+    /// The number of the change that forgot the result.
+    pub at: u64,
+    /// The result's place in the feed.
+    pub result: u64,
+}
+
 impl Marks {
-    pub fn of_a_result(sender: &str, change: u64) -> Self {
-        let results = [(sender.into(), change)].into();
+    pub(super) fn of_a_result(sender: &str, forgetting: Forgetting) -> Self {
+        let results = [(sender.into(), vec![forgetting])].into();
         Self {
             results,
             ..Self::default()
@@ -42,11 +52,17 @@ impl Marks {
         }
     }
 
-    /// The number of the latest change whose result has been forgotten, or 0.
-    pub fn last_result(&self, only_from: Option<&str>) -> u64 {
+    /// Of the forgotten results that come `after` that place, these include the latest, and the last to be forgotten.
+    pub fn results_after(
+        &self,
+        after: u64,
+        only_from: Option<&str>,
+    ) -> impl Iterator<Item = &Forgetting> + Clone {
         let wanted = (self.results.iter())
-            .filter(|it| only_from.is_none_or(|name| name == it.0 || it.0 == ANY_SENDER));
-        wanted.map(|it| *it.1).max().unwrap_or(0)
+            .filter(move |it| only_from.is_none_or(|name| name == it.0 || it.0 == ANY_SENDER));
+        wanted
+            .flat_map(|it| it.1)
+            .filter(move |it| it.result > after)
     }
 
     pub fn first_issued(&self, id: CommandId, date: WallTime) -> Option<WallTime> {
@@ -59,9 +75,18 @@ impl Marks {
     }
 
     pub fn add(&mut self, other: &Self) {
-        for (sender, &change) in &other.results {
+        for (sender, theirs) in &other.results {
             let ours = self.results.entry(sender.clone()).or_default();
-            *ours = change.max(*ours);
+            let mut all = std::mem::take(ours);
+            all.extend(theirs);
+            all.sort_unstable();
+            for next in all {
+                ours.truncate(ours.partition_point(|it| it.result > next.result));
+                ours.push(next);
+                if ours.len() > MAX_FORGETTINGS {
+                    ours[0].at = ours.remove(1).at;
+                }
+            }
         }
         for (&id, &rollout) in &other.rollouts {
             let ours = self.rollouts.entry(id).or_insert(rollout);
@@ -73,6 +98,26 @@ impl Marks {
     pub fn make_room(&mut self, date: WallTime) {
         if self.rollouts.len() > MAX_ROLLOUTS {
             self.rollouts.retain(|_, it| date < it.expires);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_reader_misses_a_result_untold_however_many_are_forgotten_newest_first() {
+        let mut marks = Marks::default();
+        for at in 1000..1200 {
+            let result = 1200 - at;
+            marks.add(&Marks::of_a_result("dispatch", Forgetting { at, result }));
+        }
+
+        assert_eq!(marks.results_after(0, None).count(), MAX_FORGETTINGS);
+        for after in 0..200 {
+            let last = marks.results_after(after, None).map(|it| it.at).max();
+            assert!(last >= Some(1199 - after));
         }
     }
 }

@@ -78,6 +78,10 @@ impl SpentIds {
                 .any(|(fate, until)| fate.may_have_arrived() && date < *until)
     }
 
+    pub fn is_answered(&self, id: CommandId, date: WallTime) -> bool {
+        self.with(id, date).any(|it| it.fate == Fate::Answered)
+    }
+
     pub fn unanswered(&self, id: CommandId, date: WallTime) -> Option<Spent> {
         self.with(id, date)
             .find(|it| it.fate == Fate::Unanswered)

@@ -113,6 +113,13 @@ impl State {
         (stored.chain(blackouts).chain(last)).chain(self.spans_before_recoveries())
     }
 
+    /// When the log, or an ancestor's, last went on after a loss.
+    pub fn last_loss(&self) -> Option<GroupTime> {
+        let end = self.lost_spans().map(|it| it.positions.end).max()?;
+        let wait_for_servers = self.calendar.blackouts().iter().find(|it| it.start == end);
+        Some(wait_for_servers.map_or(end, |it| it.end))
+    }
+
     /// The end of the last span that only the clocks at a restore put before `since`. A read from that date is whole only if
     /// they were right. Nothing may ever show that they were not, so every such read is told.
     pub fn loss_before(&self, since: WallTime) -> Option<WallTime> {

@@ -103,7 +103,7 @@ impl Feed {
     }
 }
 
-/// Each with the number of the last result that was forgotten before the reader began, until it has passed that.
+/// Each with the place at which a result was last forgotten before the reader began, until it has passed that.
 type Cursors = BTreeMap<Cursor, Option<u64>>;
 
 /// Where a new reader begins. It asks every shard before it delivers anything, since a delivery may take long.

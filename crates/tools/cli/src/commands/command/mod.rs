@@ -152,6 +152,10 @@ impl Selection {
         // A command that was stopped part of the way through its list never reached the other mailboxes.
         let is_excused = |why| why == api::commands::Refused::NoSuchCommand && tally.has_commands();
         let failures = tally.failures(is_excused);
+        ensure!(
+            action != Action::Cancel || tally.count_of(|it| it == State::Queued) == 0,
+            "{failures}\nfor 30 days after a restore or an unsafe recovery, any command may repeat one that the lost history sent; to stop offering it, give --force"
+        );
         ensure!(failures.is_empty(), "{failures}");
         let without_it = tally.failures(|_| false);
         ensure!(

@@ -1,6 +1,7 @@
 //! What a leader does with mailboxes for senders, readers and operators.
 
 use directory::GroupVersion;
+use keys::GroupTime;
 use types::mail::{
     Action, Answer, Cursor, MAX_CLOCK_LEAD, MAX_LIFE, MAX_PENDING, MAX_VEHICLES_IN_A_CALL, Outcome,
     Refused, Request, Sending, State,
@@ -28,9 +29,10 @@ struct Wanted<'a> {
 }
 
 impl Wanted<'_> {
-    fn includes(self, Batch { heading, .. }: &Batch) -> bool {
-        self.id.is_none_or(|it| it == heading.id)
-            && self.only_from.is_none_or(|it| it == heading.sender.name)
+    fn includes(self, batch @ Batch { heading, .. }: &Batch) -> bool {
+        let is_the_callers = self.only_from.is_none_or(|it| it == heading.sender.name)
+            || self.id.is_some() && batch.has_no_sender();
+        self.id.is_none_or(|it| it == heading.id) && is_the_callers
     }
 }
 
@@ -65,7 +67,8 @@ impl Leader {
                 ..
             } => {
                 let (id, only_from) = (*id, only_from.as_deref());
-                let act = |it| self.act(it, *action, Wanted { id, only_from }, view);
+                let end_of_doubt = self.end_of_doubt(view);
+                let act = |it| self.act(it, *action, Wanted { id, only_from }, end_of_doubt, view);
                 own.into_iter().map(act).collect()
             }
             Request::Follow { cursor, only_from } => {
@@ -113,7 +116,12 @@ impl Leader {
                 continue;
             }
             let refused = match self.admit_letter(session, sending, view) {
-                Ok(Admission::Repeat) => None,
+                Ok(Admission::Repeat) => {
+                    if for_all.is_none() {
+                        self.claim_result(session, heading, view);
+                    }
+                    None
+                }
                 Err(refused) => Some(refused),
                 Ok(Admission::New) if for_all.is_some() => for_all,
                 Ok(Admission::New) if bytes > MAX_BYTES => Some(Refused::NoRoom),
@@ -182,7 +190,8 @@ impl Leader {
             |it: &Mailbox| issued <= it.forgotten.0 || it.has_spent(heading, view.date);
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
             let is_same = it.heading.fingerprint == heading.fingerprint
-                && it.heading.sender.name == heading.sender.name;
+                && it.heading.sender.name == heading.sender.name
+                || it.has_no_sender();
             is_same.then_some(Admission::Repeat).ok_or(Refused::IdTaken)
         } else if !session.is_a_vehicles() {
             Err(Refused::UnknownVehicle)
@@ -223,6 +232,7 @@ impl Leader {
         session: SessionId,
         action: Action,
         wanted: Wanted<'_>,
+        end_of_doubt: GroupTime,
         view: &LeaderView<'_>,
     ) -> Outcome {
         let letters = self.mail.boxes.letters(session);
@@ -237,11 +247,15 @@ impl Leader {
             matches!(action, Action::Cancel | Action::Abandon)
                 && !letters.clone().any(|it| binds(it.0))
         });
-        let letters =
-            Vec::from_iter(letters.map(|(it, _)| (it.batch, it.progress.may_have_arrived)));
+        let may_have_arrived = |it: &Letter| {
+            it.progress.may_have_arrived
+                || it.accepted_at() < end_of_doubt && it.progress.state != State::Cancelled
+        };
+        let letters = Vec::from_iter(letters.map(|(it, _)| (it.batch, may_have_arrived(it))));
         let known = self.session(session, view);
         let unknown = wanted.id.filter(|_| letters.is_empty());
         let may_have_arrived = match unknown.zip(self.mail.boxes.of(session)) {
+            _ if unknown.is_some() && view.time < end_of_doubt => true,
             Some((id, mailbox)) => mailbox.spent.may_have_arrived(id, view.date),
             None => letters.iter().any(|it| it.1),
         };
@@ -259,7 +273,13 @@ impl Leader {
             let step = match action {
                 Action::Look => break,
                 Action::Cancel if may_have_arrived => continue,
-                Action::Cancel | Action::Abandon => Step::End(State::Cancelled),
+                Action::Cancel | Action::Abandon => {
+                    // So that one which only a lost history can have offered ends as abandoned.
+                    if may_have_arrived && end_of_doubt > GroupTime(0) {
+                        self.mark_as_offered(session, batch, view);
+                    }
+                    Step::End(State::Cancelled)
+                }
                 Action::Release => Step::Release,
             };
             self.take_step(session, batch, step, view);
@@ -302,11 +322,14 @@ impl Leader {
             *limit = 4 * (feed.len() + CHANGES_A_PAGE);
             feed
         });
-        let forgotten = boxes.marks.last_result(wanted.only_from);
-        let last_missed = (cursor.after < forgotten).then_some(Cursor {
-            after: forgotten,
-            ..cursor
-        });
+        let missed = boxes.marks.results_after(cursor.after, wanted.only_from);
+        let forgotten = missed.clone().map(|it| it.result).max().unwrap_or(0);
+        let last_missed = missed
+            .map(|it| Cursor {
+                after: it.at,
+                ..cursor
+            })
+            .max();
         let unread = &feed[feed.partition_point(|it| it.0 <= cursor.after)..];
         let mut outcomes = Vec::new();
         for &(number, session) in unread.iter().take(8 * CHANGES_A_PAGE) {

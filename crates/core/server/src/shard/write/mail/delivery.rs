@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keys::WallTime;
-use types::mail::State;
+use types::mail::{Heading, State};
 use wire::{Envelope, Handled, MailReply, MailRequest, Piece, Receipt, SessionId, Waiting};
 
 use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS, Standing, standing};
@@ -42,6 +42,47 @@ impl Leader {
         next.filter(|(it, _)| it.progress.state != State::Held)
     }
 
+    /// Returns false if there is no room for its result.
+    fn take_receipt(
+        &mut self,
+        session: SessionId,
+        receipt: Receipt<'_>,
+        view: &LeaderView<'_>,
+    ) -> bool {
+        let Receipt { id, handled, .. } = receipt;
+        let (boxes, result) = (&self.mail.boxes, Bytes::copy_from_slice(receipt.result));
+        let Some((letter, its)) = boxes.letters(session).find(|it| it.1.heading.id == id) else {
+            return handled != Handled::Done || self.adopt_result(session, id, result, view);
+        };
+        let (batch, state) = (letter.batch, letter.progress.state);
+        let is_full = boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;
+        let is_of_a_lost_copy = !letter.progress.may_have_arrived
+            && matches!(handled, Handled::Received | Handled::Done)
+            && self.last_loss(view).is_some();
+        match state {
+            State::Abandoned if is_full => return false,
+            State::Held if letter.progress.handled == Some(handled) => {}
+            _ if is_of_a_lost_copy && !letter.is_pending() && handled == Handled::Done => {
+                if is_full {
+                    return false;
+                }
+                self.add_done_letter(session, Heading::clone(&its.heading), Some(result), view);
+            }
+            _ => {
+                if is_of_a_lost_copy {
+                    self.mark_as_offered(session, batch, view);
+                }
+                self.take_step(session, batch, Step::Receipt(handled, result), view);
+                // Unless that has ended it, only an operator may let it be offered again.
+                if state == State::Held {
+                    let may_have_arrived = false;
+                    self.take_step(session, batch, Step::Hold { may_have_arrived }, view);
+                }
+            }
+        }
+        true
+    }
+
     /// With no reply, the vehicle asks again.
     #[cold]
     fn reply_to(
@@ -52,33 +93,11 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> Option<Bytes> {
-        if let Some(Receipt {
-            id,
-            handled,
-            result,
-        }) = request.receipt
+        if request
+            .receipt
+            .is_some_and(|it| !self.take_receipt(session, it, view))
         {
-            let letter = self
-                .mail
-                .boxes
-                .letters(session)
-                .find(|it| it.1.heading.id == id);
-            let is_full = self.mail.boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;
-            match letter.map(|(it, _)| (it.batch, it.progress.state, it.progress.handled)) {
-                Some((_, State::Abandoned, _)) if is_full => return None,
-                Some((_, State::Held, known)) if known == Some(handled) => {}
-                Some((batch, state, _)) => {
-                    let step = Step::Receipt(handled, Bytes::copy_from_slice(result));
-                    self.take_step(session, batch, step, view);
-                    // Unless that has ended it, only an operator may let it be offered again.
-                    if state == State::Held {
-                        let may_have_arrived = false;
-                        self.take_step(session, batch, Step::Hold { may_have_arrived }, view);
-                    }
-                }
-                None if handled == Handled::Done => self.miss_result(session, id, view),
-                None => {}
-            }
+            return None;
         }
         self.tidy_mailbox(session, view, cx);
         let mut reply = MailReply {

@@ -24,7 +24,7 @@ const ENDED_KEPT_AT_LEAST: Duration = Duration::from_secs(3600);
 /// refused for any vehicle that has forgotten a later command.
 const SHARE_IDS_FROM_BYTES: u64 = MAX_BYTES / 8;
 
-fn later(date: WallTime, by: Duration) -> WallTime {
+pub(super) fn later(date: WallTime, by: Duration) -> WallTime {
     WallTime(date.0.saturating_add(by.as_millis() as u64))
 }
 
@@ -56,16 +56,6 @@ impl Leader {
                 Fate::barred_by(sender),
             );
             self.change_mail(Change::Spend(session, Spent { id, until, fate }), view);
-        }
-    }
-
-    /// For a result that has no letter. If it is the first for a forgotten one, the feed's readers are told.
-    pub(super) fn miss_result(&mut self, session: SessionId, id: CommandId, view: &LeaderView<'_>) {
-        let mailbox = self.mail.boxes.of(session);
-        if let Some(mut spent) = mailbox.and_then(|it| it.spent.unanswered(id, view.date)) {
-            spent.fate = Fate::Answered;
-            self.change_mail(Change::Spend(session, spent), view);
-            self.change_mail(Change::MissResult(session), view);
         }
     }
 
@@ -147,7 +137,7 @@ impl Leader {
             false => heading.expires.max(later(progress.changed, ENDED_KEPT_FOR)),
         };
         let result = (progress.result.as_ref())
-            .map(|_| Change::Mark(Marks::of_a_result(&heading.sender.name, letter.change)));
+            .map(|_| Change::MissResult(heading.sender.name.clone(), Some(letter.change)));
         [spend(until)].into_iter().chain(result).collect()
     }
 }

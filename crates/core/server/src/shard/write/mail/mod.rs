@@ -7,6 +7,7 @@ mod calls;
 mod delivery;
 mod erasure;
 mod forgetting;
+mod lost_letters;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,150 @@
+//! Commands that a vehicle may have had, though its mailbox has no letter that says so.
+//!
+//! A restore or an unsafe recovery may lose any letter, and a repeat of that command then looks like a new one.
+//! See journal/bug-1441-a-cancel-succeeds-for-a-command-that-a-restore-lost.md.
+
+use bytes::Bytes;
+use keys::{GroupTime, WallTime};
+use types::mail::{Heading, MAX_CLOCK_LEAD, MAX_LIFE, Sender, Sending, State};
+use wire::{CommandId, CommandSignature, Handled, RootPublic, SessionId};
+
+use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS, forgetting::later};
+use crate::shard::state::{
+    mail::{Batch, Change, Step},
+    mail_marks::ANY_SENDER,
+    spent_ids::Fate,
+};
+
+/// A vehicle has one command at a time, so each loss leaves it at most one. With no limit, a vehicle that made them
+/// up could push out results that nobody had read, and so stop the feed's readers.
+const MAX_WITHOUT_A_SENDER: usize = 8;
+
+impl Batch {
+    pub(super) fn has_no_sender(&self) -> bool {
+        self.heading.sender.name == ANY_SENDER
+    }
+}
+
+impl Leader {
+    pub(super) fn last_loss(&self, view: &LeaderView<'_>) -> Option<GroupTime> {
+        let (drafted, applied) = (&self.ledger, &view.state.ledger);
+        let is_going_on = drafted.history != applied.history
+            || drafted.unsafe_recoveries() != applied.unsafe_recoveries()
+            || view.state.unknown.iter().any(|it| !it.has_ended());
+        is_going_on.then_some(view.time).max(view.state.last_loss())
+    }
+
+    /// Until then, any id may be that of a lost command which has yet to expire.
+    pub(super) fn end_of_doubt(&self, view: &LeaderView<'_>) -> GroupTime {
+        (self.last_loss(view)).map_or(GroupTime(0), |it| it + MAX_LIFE + MAX_CLOCK_LEAD)
+    }
+
+    /// For a pending letter whose command a lost history may have offered.
+    pub(super) fn mark_as_offered(
+        &mut self,
+        session: SessionId,
+        batch: u64,
+        view: &LeaderView<'_>,
+    ) {
+        let is_held = (self.mail.boxes.letters(session))
+            .any(|(it, _)| it.batch == batch && it.progress.state == State::Held);
+        let may_have_arrived = true;
+        let step = match is_held {
+            true => Step::Hold { may_have_arrived },
+            false => Step::Offer,
+        };
+        self.take_step(session, batch, step, view);
+    }
+
+    /// Saves a result that has no letter. Returns false if there is no room, so that the vehicle must keep it.
+    pub(super) fn adopt_result(
+        &mut self,
+        session: SessionId,
+        id: CommandId,
+        result: Bytes,
+        view: &LeaderView<'_>,
+    ) -> bool {
+        let boxes = &self.mail.boxes;
+        let spent = boxes.of(session).map(|it| &it.spent);
+        let forgotten = spent.and_then(|it| it.unanswered(id, view.date));
+        let is_a_repeat = spent.is_some_and(|it| it.is_answered(id, view.date));
+        if forgotten.is_none() && (is_a_repeat || self.last_loss(view).is_none()) {
+            return true;
+        }
+        let adopted = boxes.letters(session).filter(|it| it.1.has_no_sender());
+        if adopted.count() >= MAX_WITHOUT_A_SENDER
+            || boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS
+        {
+            return false;
+        }
+        if let Some(mut spent) = forgotten {
+            spent.fate = Fate::Answered;
+            self.change_mail(Change::Spend(session, spent), view);
+            self.change_mail(Change::MissResult(ANY_SENDER.into(), None), view);
+        }
+        let heading = Heading {
+            id,
+            sender: Sender {
+                name: ANY_SENDER.into(),
+                serial: 0,
+                key: RootPublic([0; _]),
+            },
+            issued: WallTime(0),
+            expires: later(view.date, MAX_LIFE),
+            setting: String::new(),
+            fingerprint: 0,
+        };
+        self.add_done_letter(session, heading, Some(result), view);
+        true
+    }
+
+    /// If the mailbox has this command's result and no more, the repeat shows whose that is.
+    pub(super) fn claim_result(
+        &mut self,
+        session: SessionId,
+        heading: &Heading,
+        view: &LeaderView<'_>,
+    ) {
+        let found = (self.mail.boxes.letters(session))
+            .find(|(_, it)| it.heading.id == heading.id && it.has_no_sender());
+        if let Some(result) = found.map(|it| it.0.progress.result.clone()) {
+            self.add_done_letter(session, heading.clone(), result, view);
+        }
+    }
+
+    /// It takes the place of any with its id. These changes go in one entry, and need no new group version.
+    pub(super) fn add_done_letter(
+        &mut self,
+        session: SessionId,
+        heading: Heading,
+        result: Option<Bytes>,
+        view: &LeaderView<'_>,
+    ) {
+        let id = heading.id;
+        let take = |this: &mut Self, step| {
+            let letter = this
+                .mail
+                .boxes
+                .letters(session)
+                .find(|it| it.1.heading.id == id);
+            if let Some(batch) = letter.map(|it| it.0.batch) {
+                this.change_mail(Change::Step(session, batch, step), view);
+            }
+        };
+        take(self, Step::Forget);
+        let sending = Sending {
+            heading,
+            payload: Bytes::new(),
+            vehicles: vec![(session, CommandSignature([0; _]))],
+        };
+        self.change_mail(Change::Accept(sending), view);
+        take(self, Step::Offer);
+        take(
+            self,
+            Step::Receipt(Handled::Done, result.clone().unwrap_or_default()),
+        );
+        if result.is_none() {
+            take(self, Step::EraseResult);
+        }
+    }
+}
