@@ -52,7 +52,7 @@ pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
-    /// Serves the connections that blocking calls have opened.
+    /// Clones share connections, so none may depend on a runtime that can stand idle.
     runtime: Arc<Runtime>,
     address: Arc<str>,
     fallbacks: Arc<[String]>,
@@ -719,14 +719,17 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let request = request.header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
-        let exchange = async {
-            let mut request = request.build()?;
-            if let Some(chosen) = self.names.choose(&self.address, &self.http).await {
+        let (names, host_port) = (self.names.clone(), self.address.clone());
+        let exchange = async move {
+            let (http, request) = request.build_split();
+            let mut request = request?;
+            if let Some(chosen) = names.choose(&host_port, &http).await {
                 request.url_mut().set_ip_host(chosen.ip()).ok();
             }
-            self.http.execute(request).await
+            http.execute(request).await
         };
-        let exchanged = receive(exchange, timeout, may_trickle.then_some(self.timeout)).await;
+        let exchange = receive(exchange, timeout, may_trickle.then_some(self.timeout));
+        let exchanged = self.runtime.run(exchange).await;
         let exchanged = exchanged.inspect_err(|_| self.names.forget(&self.address));
         let (status, body) = exchanged.map_err(|error| match root_cause(&error) {
             // TLS refuses such a certificate, often with nothing but a closed connection.

@@ -272,9 +272,9 @@ fn a_fleet_is_enrolled_from_a_file_whole_or_not_at_all() {
     }
 }
 
+/// Bug 1481.
 #[test]
-#[should_panic(expected = "the second query failed")]
-fn known_issue_1481_a_query_needs_no_other_callers_runtime() {
+fn a_query_needs_no_other_callers_runtime() {
     let group = Group::new();
     let mut van = group.enroll("van");
     van.report(group.router());
