@@ -43,7 +43,7 @@ pub(super) fn scan(file: &File, path: &Path, mut take: impl FnMut(Line<'_>)) -> 
             match text.and_then(parse) {
                 Some(entry) => take(entry),
                 None if text.is_some_and(|it| cells(it).all(str::is_empty)) => {}
-                None if (line[0] == UNCOMMITTED || lacks_line_end) && !is_utf16(line) => {
+                None if (line[0] == UNCOMMITTED || lacks_line_end) && !is_wide_text(line) => {
                     note_unfinished(path, number);
                     return Ok(end);
                 }
@@ -64,15 +64,13 @@ pub(super) fn scan(file: &File, path: &Path, mut take: impl FnMut(Line<'_>)) -> 
     Ok(end)
 }
 
-/// Its first byte may be [`UNCOMMITTED`], and it may seem to have no line end.
-fn is_utf16(line: &[u8]) -> bool {
-    matches!(
-        line,
-        [0, 1..=255, 0, 1..=255, ..]
-            | [1..=255, 0, 1..=255, 0, ..]
-            | [0xfe, 0xff, ..]
-            | [0xff, 0xfe, ..]
-    )
+/// Whether it is UTF-16 or UTF-32, whose first byte may be [`UNCOMMITTED`], and which may seem to have no line end.
+/// Those have a few zeros beside each character. A crash leaves one zero, or whole blocks of them.
+fn is_wide_text(line: &[u8]) -> bool {
+    let zeros = line.split(|&it| it != 0);
+    let paddings = zeros.filter(|it| (1..4).contains(&it.len())).count();
+    let is_a_line_end = matches!(line, [0, b'\r' | b'\n'] | [0, 0, 0, b'\r' | b'\n']);
+    paddings > 2 || is_a_line_end || line.iter().any(|it| matches!(it, 0xfe | 0xff))
 }
 
 fn cells(line: &str) -> impl Iterator<Item = &str> {
@@ -112,17 +110,28 @@ fn note_unfinished(path: &Path, number: u64) {
 mod tests {
     use super::*;
 
-    /// Bug 1292.
+    /// Bugs 1292 and 1591.
     #[test]
-    fn utf16_is_refused_and_not_taken_for_an_unfinished_enrolment() {
+    fn wide_text_is_refused_and_not_taken_for_an_unfinished_enrolment() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        for text in ["van,0\n", "van,0", "\u{feff}van,0"] {
-            for order in [u16::to_be_bytes, u16::to_le_bytes] {
-                std::fs::write(&file, Vec::from_iter(text.encode_utf16().flat_map(order))).unwrap();
+        for text in [
+            "van,0\n",
+            "van,0",
+            "\u{feff}van,0",
+            "\nvan,0",
+            "\r\nvan,0",
+            "\u{feff}\nvan,0",
+        ] {
+            let utf16 = [u16::to_be_bytes, u16::to_le_bytes]
+                .map(|order| Vec::from_iter(text.encode_utf16().flat_map(order)));
+            let utf32 = [u32::to_be_bytes, u32::to_le_bytes]
+                .map(|order| Vec::from_iter(text.chars().map(u32::from).flat_map(order)));
+            for bytes in utf16.iter().chain(&utf32) {
+                std::fs::write(&file, bytes).unwrap();
                 let outcome = scan(&file.reopen().unwrap(), file.path(), |_| {});
                 assert!(
                     outcome.is_err_and(|it| it.to_string().contains("UTF-8")),
-                    "{text:?}"
+                    "{bytes:?}"
                 );
             }
         }
