@@ -17,4 +17,4 @@ Three refusals stay. Whatever happened after the shard's last backup was only on
 
 Only the operator can accept those losses. `--without-given-up` does so for lists, and enrolling again does so for vehicles. `enroll` puts every new vehicle in a sound shard.
 
-`commands/given_up_shard_leaves_loose_ends.py` shows it.
+`commands/given_up_shard_leaves_loose_ends.py` shows it. With `list` it is expected to fail.

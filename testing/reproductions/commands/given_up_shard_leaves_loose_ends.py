@@ -2,6 +2,7 @@
 
 With no argument: `vehicles`, `recover` and `root retire` must go on for the other shards.
 With `status`, `name` or `archive`, it checks one of the things that need a leader of such a shard.
+With `list`, a plain `vehicles` must succeed.
 With `cure`, their backups are from before a fresh rekey, and must count only on the operator's word."""
 
 import glob
@@ -49,6 +50,8 @@ if "archive" in sys.argv:
 listed = group.run("vehicles")
 if "van" not in listed.stdout or "all are listed but" not in listed.stderr:
     verdict(True, f"`vehicles` said: {listed.stderr}")
+if "list" in sys.argv:
+    verdict(listed.returncode, f"`vehicles` ended with {listed.returncode}")
 rest = group.run("vehicles", "--without-given-up")
 as_stream = {"Accept": "application/x-ndjson"}
 status, lines = call(group, 6, "admin", "GET", "/v1/vehicles?without_given_up=true", headers=as_stream)

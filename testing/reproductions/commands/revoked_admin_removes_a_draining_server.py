@@ -1,5 +1,5 @@
 """Server 6 is drained for maintenance, and is cut off. The drain is cancelled, and an admin is revoked. That admin
-removes server 6 at server 6, which takes it for a farewell. With --control it was never drained."""
+removes server 6 at server 6, which must refuse. With --control it was never drained."""
 
 import time
 

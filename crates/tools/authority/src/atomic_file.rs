@@ -177,4 +177,15 @@ mod tests {
         file.write_all(&vec![1; 1 << 20]).unwrap();
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
     }
+
+    /// On NFS a file has its hidden name from the start, and not only once it is synced.
+    #[test]
+    #[should_panic(expected = "a hidden file is left")]
+    fn known_issue_935_a_named_draft_that_is_never_dropped_leaves_nothing_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = AtomicFile::of(&folder.path().join("all.parquet")).unwrap();
+        file.sync().unwrap();
+        let left = fs::read_dir(folder.path()).unwrap().count();
+        assert_eq!(left, 0, "a hidden file is left");
+    }
 }

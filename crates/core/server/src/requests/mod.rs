@@ -630,10 +630,7 @@ impl Open {
 /// caller's revocation, takes none. It asks its peers, so that the caller's next try may pass.
 fn check_is_in_touch(request: &Request, cx: &Context, rpc: &mut Rpc) -> Result<(), Refusal> {
     let layout = &cx.gossip.directory().layout;
-    // A drained server is told of its own removal once its peers have stopped speaking to it.
-    let is_a_farewell = |id| id == cx.me && layout.members[&id].draining;
-    let removes =
-        matches!(*request, Request::Remove { id } if layout.has_server(id) && !is_a_farewell(id));
+    let removes = matches!(*request, Request::Remove { id } if layout.has_server(id));
     // Servers on copies of their disks answer no such question.
     if !removes || cx.gossip.is_in_touch(cx.now) || cx.awaits_restoration() {
         return Ok(());

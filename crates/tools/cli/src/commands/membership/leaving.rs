@@ -213,16 +213,16 @@ impl Remove {
         (id, member): (ServerId, &Member),
         is_drained: bool,
     ) -> anyhow::Result<()> {
+        if is_drained {
+            // First, since it takes no removal once its peers have stopped speaking to it. It takes note, but may never answer.
+            group.at(member).with_timeout(FAREWELL).remove(id).ok();
+        }
         // The removal holds from the first answer on. What is left after that is repair.
         let removal = group.ask(|server| server.remove(id));
         if removal.is_err() {
             self.suggest_recover(id);
         }
         let _repair = removal?;
-        if is_drained {
-            // Its peers no longer speak to it. For the same reason it takes note, but never answers.
-            group.at(member).with_timeout(FAREWELL).remove(id).ok();
-        }
         let mut layout = group.ask(api::Client::directory)?.layout;
         note_removal(paths, id, &layout)?;
         println!(
