@@ -6,4 +6,4 @@ Only the lost servers and the backups knew that a reader was revoked. The root w
 
 Servers cannot sign them again, and to heed them would let that root's thief revoke anyone. So a roll that goes without servers, or follows an unsafe recovery, first has the backups' records read and published. It asks if the store cannot be read.
 
-The case is `histories/roll_before_a_recovery_revives_a_credential.py`.
+The case is `histories/roll_revives_a_credential.py`.

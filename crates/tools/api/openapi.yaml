@@ -595,7 +595,8 @@ paths:
                     - { enum: [write, delete, destroy, mark, claim, leave] }
                     - { type: object, properties: { awaited: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { recall: { type: object, properties: { shard: { type: integer } } } } }
-                    - { type: object, properties: { find_restore: { type: object, properties: { next_root: { type: [integer, "null"] } } } } }
+                    - { type: object, properties: { find_restore: { type: object, properties: { next_root: { type: [integer, "null"] }, is_stolen: { type: boolean } } } } }
+                    - { type: object, properties: { find_move: { type: object, properties: { unnoted: { type: [array, "null"] } } } } }
                     - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer } } } } }
                     - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
@@ -604,7 +605,7 @@ paths:
           description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
+              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, departure: { type: object }, backed_up: { type: array, items: { type: integer } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:

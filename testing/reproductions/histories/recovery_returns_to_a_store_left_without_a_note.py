@@ -2,48 +2,42 @@
 servers miss the move, and the other three are then lost. `unsafe-recover` runs beside that very note, but never reads it. The
 group goes back to the old store, says `healthy`, and serves a revoked van.
 
-With --control, the old store is there during the move."""
+`recover` (1464): a plain `recover 1 2 3` comes first. `off` (1520): the archive was turned off in between, so no store names the new
+one. With --control, the old store is there during the move."""
 
-import re
-import shlex
+import sys
 
-from group import need, verdict
+from group import verdict
 from restore_rig import wait_for
-from sources_rig import CONTROL, Group, begin_unsafe_recovery, destroy, is_acknowledged, say, tracker
+from sources_rig import CONTROL, is_acknowledged, say, tracker
 from stores_rig import Bucket
+from survivors_rig import LOST, Survivors
 
-group, old, new = Group([1] * 5).found(), Bucket(), Bucket()
+group, old, new = Survivors(), Bucket(), Bucket()
 group.must("archive", "set", old.url)
-group.enroll("stolen")
-need(group.report("stolen", ["first"]), "an ack")
 wait_for("the first backups", lambda: len({it.split("/")[2] for it in old.names("/backups/")}) == 5)
-group.kill(4, 5)
-group.must("archive", "pause")
-new.objects.update(old.objects)
+group.stop_the_survivors()
+if "off" in sys.argv and not CONTROL:
+    group.must("archive", "off")
+else:
+    group.must("archive", "pause")
+    new.objects.update(old.objects)
 if not CONTROL:
     old.hook = lambda *_: (503, b"")
 say(group, "archive", "set", new.url).check_returncode()
 old.hook = lambda *_: None
-group.must("revoke", "stolen")
-group.must("erase", "stolen", "--yes")
-destroy(group, 1, 2, 3)
-group.start(4, 5)
-refusal = group.run("unsafe-recover", 1, 2, 3, input="").stderr
-if advice := re.search(r"First run `wrenfield (.*?)`", refusal):
-    say(group, *shlex.split(advice[1]), "--yes", timeout=120)
-recovery, log = begin_unsafe_recovery(group, [1, 2, 3])
-for site in "s1", "s2", "s3":
-    group.add(site)
-wait_for("repair", lambda: recovery.poll() is not None, 300)
-print(open(log).read())
-if "paused until" in " ".join(group.status().get("advice", [])):
-    group.must("archive", "set", new.url)
+group.must("revoke", "van")
+group.must("erase", "van", "--yes")
+group.lose_the_others()
+if "recover" in sys.argv:
+    say(group, "recover", *LOST, "--yes")
+group.recover_unsafely(new.url)
 group.await_health()
-is_back = old.url in group.must("archive")
-erased = group.query("stolen", "--skip-lost")[0]
-is_served = is_acknowledged(group, tracker(group, "stolen"))
+is_back = new.url not in group.must("archive")
+erased = group.query("van", "--skip-lost")[0]
+is_served = is_acknowledged(group, tracker(group, "van"))
 verdict(
     is_back or erased or is_served,
-    f"the group uses the {'old' if is_back else 'new'} store, gives {len(erased)} erased reports, and "
+    f"the group {'has forgotten' if is_back else 'uses'} the new store, gives {len(erased)} erased reports, and "
     f"{'serves' if is_served else 'refuses'} the revoked van",
 )

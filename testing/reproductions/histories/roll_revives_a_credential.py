@@ -1,53 +1,50 @@
-"""Rest of 1347. A reader is revoked while servers 4 and 5 are down, and the backups have that. 1-3 are lost, and the root is rolled
-before the unsafe recovery. `recover`: `recover 1 2 3` came first, so the roll needs no --without. `moved`: 4 and 5 also missed a
-(noted) move of the archive. With --control the roll comes after the recovery."""
+"""Bugs 1347 and 1465. A reader is revoked while servers 4 and 5 are down, and the backups have that. The other three are lost, and
+the root is replaced before the backups have been read. The shards pass over the earlier root's record, so the reader is served again.
 
-import os
-import shutil
+`recover`: `recover 1 2 3` comes first, so the roll needs no --without. `emptied`: nor does it if they answer from empty disks.
+`moved`: 4 and 5 have also missed two moves of the archive. `unnoted`: the first store was away, so only the folder has its note.
+With --control, the root is replaced after the recovery has ended."""
+
+import subprocess as sp
 import sys
-import time
 
-from group import copy_live_store, need, verdict
+from group import copy_live_store, verdict
 from restore_rig import wait_for
-from sources_rig import CONTROL, Group, begin_unsafe_recovery, destroy, say
+from sources_rig import CONTROL, destroy, mount, say, unmount
+from survivors_rig import LOST, SURVIVORS, Survivors
 
-group = Group([1] * 5).found().with_archive("1day")
-group.enroll("van")
-need(group.report("van", ["private"]), "an ack")
+group = Survivors().with_archive("1day")
+first = group.lake
 group.must("credential", "issue", "reader", "leaver", "--out", reader := f"{group.root}/leaver")
-os.mkdir(elsewhere := f"{group.root}/admins-machine")
-shutil.copy(f"{group.dir}/revocations.json", elsewhere)
 wait_for("backups", lambda: len(group.backups()) == 5)
-group.kill(4, 5)
-if "moved" in sys.argv:
+group.stop_the_survivors()
+for name in ("second", "third") if "moved" in sys.argv else ():
     group.must("archive", "pause")
-    group.lake = copy_live_store(group.lake, f"{group.root}/second")
-    group.with_archive("1day")
-admin = "--credentials", f"{group.dir}/admin", "--api", group.addresses(1)[2]
-group.run_from(elsewhere, "credential", "revoke", "leaver", *admin).check_returncode()
-destroy(group, 1, 2, 3)
-group.start(4, 5)
-time.sleep(5)
-roll = "root", "roll", f"{group.dir}/successor/root-1.key", "--yes"
+    group.lake = copy_live_store(group.lake, f"{group.root}/{name}")
+    if is_away := "unnoted" in sys.argv and name == "second":
+        unmount(first)
+    group.must("archive", "set", group.lake, "--yes")
+    if is_away:
+        mount(first)
+group.revoke_from_another_machine("leaver")
+group.lose_the_others()
+
+roll, without = ("root", "roll", f"{group.dir}/successor/root-1.key", "--yes"), ()
 if "recover" in sys.argv:
-    say(group, "recover", 1, 2, 3, "--yes", timeout=40)
+    say(group, "recover", *LOST, "--yes")
+elif "emptied" in sys.argv:
+    group.start_and_await(*LOST)
+else:
+    without = "--without", "1,2,3"
 if not CONTROL:
-    say(
-        group, *roll, *([] if "recover" in sys.argv else ["--without", "1,2,3"]), timeout=20
-    )  # It waits for the shards.
-recovery, log = begin_unsafe_recovery(group, [1, 2, 3])
-for site in "s1", "s2", "s3":
-    group.add(site)
-
-
-def is_done():
-    if "archive set" in " ".join(group.status().get("advice", [])):
-        say(group, "archive", "set", group.lake, timeout=30)
-    return recovery.poll() is not None
-
-
-wait_for("repair", is_done, 150)
-print(open(log).read())
+    # It cannot end before the shards have leaders.
+    group.commands.append(rolling := sp.Popen(group.command(*roll, *without)))
+    has_rolled = lambda it: group.directory_at(it).get("signed", {}).get("rollovers")
+    wait_for("the roll", lambda: all(map(has_rolled, SURVIVORS)), 180)
+    rolling.kill()
+if "emptied" in sys.argv:
+    destroy(group, *LOST)
+group.recover_unsafely(group.lake)
 say(group, *roll).check_returncode()
 group.await_health()
 say(group, "credential", "list")

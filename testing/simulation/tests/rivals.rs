@@ -101,3 +101,41 @@ fn a_region_with_no_store_stops_with_the_rest_of_its_group() {
     let mut world = archiving(shape, Archive::with_store(None, &eu, "lake".into()));
     assert_stops_while_noted(&mut world, Duration::from_secs(65));
 }
+
+#[test]
+fn a_replaced_roots_note_stops_a_group_if_the_store_had_yet_to_hear_of_the_roll() {
+    let mut world = archiving(Shape::calm(5, 1, VEHICLES), lake());
+    let (store, group) = (world.store_at("lake"), world.directory().group);
+    let by_the_old_root = world.sign(RestoredAs { group: 7 });
+    world.inflict(Fault::Store(StoreFault::Down, TIMEOUT));
+    world.roll_root();
+    note::leave(&store, group, &by_the_old_root).unwrap();
+    world.run_for(2 * TIMEOUT);
+    report(&mut world);
+    world.run_for(TIMEOUT);
+    assert!((0..VEHICLES).all(|it| world.acked(it) == 1));
+
+    store.delete(&RestoredAs::path(group)).unwrap();
+    world.run_until_acked(5 * TIMEOUT);
+}
+
+#[test]
+fn a_thief_of_a_replaced_root_cannot_stop_a_group_once_the_store_has_heard_of_the_roll() {
+    let mut world = archiving(Shape::calm(5, 1, VEHICLES), lake());
+    let (store, group) = (world.store_at("lake"), world.directory().group);
+    let by_the_old_root = world.sign(RestoredAs { group: 7 });
+    world.inflict(Fault::Store(StoreFault::Down, TIMEOUT));
+    world.roll_root();
+    world.run_for(2 * TIMEOUT);
+    for path in [note::root_path(group, 1), note::settled_path(group, 1)] {
+        assert!(store.size(&path).unwrap().is_some(), "{path}");
+        store.delete(&path).unwrap();
+    }
+    note::leave(&store, group, &by_the_old_root).unwrap();
+    for _ in 0..2 {
+        world.run_for(TIMEOUT);
+        report(&mut world);
+        world.run_until_acked(TIMEOUT);
+        lose_the_quorum(&mut world, false);
+    }
+}

@@ -50,8 +50,8 @@ pub use status::{
     OutstandingErasure, Rollback, ServerStatus, ShardStage, Slowness, TurnedAway,
 };
 pub use storage::{
-    ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,
-    StorageStatus, Traffic,
+    ArchiveProbe, ArchiveStatus, CopyProgress, Departure, DiskStatus, ProbeStep, Probed,
+    ReplicaStatus, StorageStatus, Traffic,
 };
 pub use summary::{Refused, Summary};
 pub use throttle::Throttle;

@@ -1,6 +1,6 @@
 //! What an operator can see of a server's disk, and of its use of the archive.
 
-use directory::{DiskSpace, LogId, ServerId};
+use directory::{DiskSpace, HistoryRank, LogId, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
@@ -142,7 +142,24 @@ pub enum ProbeStep {
     FindRestore {
         /// The number of a root that is about to take over. It is noted in the store first.
         next_root: Option<u8>,
+        /// Whether the present root is stolen, so that its notes are to count for nothing under the next.
+        #[serde(default)]
+        is_stolen: bool,
     },
+    /// Asks whether the group has left this store, and which shards have backups there.
+    FindMove {
+        /// When the group left it, according to a note that it could not be given.
+        unnoted: Option<(HistoryRank, u64)>,
+    },
+}
+
+/// A move away from a store, which the group has not used since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    /// The history that moved, and the archive's last epoch before that.
+    pub at: (HistoryRank, u64),
+    /// The next store's URL, which is empty if the archive was turned off. `None` if this is the unnoted move.
+    pub to: Option<String>,
 }
 
 /// What a step of an [`ArchiveProbe`] found.
@@ -168,4 +185,10 @@ pub struct Probed {
     /// The restore's note, if one was looked for and found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<directory::Signed<directory::RestoredAs>>,
+    /// After a look for a move: the one that took the group away, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departure: Option<Departure>,
+    /// After that look too: the shards that have backups in the store.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backed_up: Vec<ShardId>,
 }

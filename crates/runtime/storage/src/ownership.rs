@@ -195,7 +195,7 @@ impl RollCall {
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Move {
     /// The history that moved, and the archive's last epoch before that.
-    at: (HistoryRank, u64),
+    pub at: (HistoryRank, u64),
     /// The other store's URL. It is empty if there was to be no next one.
     pub other: String,
 }

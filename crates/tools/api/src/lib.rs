@@ -44,7 +44,7 @@ pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport, Check,
-    Cursor, Dropped, ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus,
+    Cursor, Departure, Dropped, ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus,
     InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal,
     Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
     WorkshopRefusal,

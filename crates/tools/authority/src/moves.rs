@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Paths, files};
 
-/// The note that each store should have had, by its URL.
+/// The note that each store should have had, by its URL. A region that had no store to leave has a note too.
 pub struct UnnotedMoves<T> {
     pub file: PathBuf,
     pub notes: BTreeMap<String, T>,

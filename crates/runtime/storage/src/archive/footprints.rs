@@ -15,11 +15,10 @@ use keys::{GroupTime, SeriesRank, StoreTag};
 use server::{Done, Footprint, Footprinted, LogOutline};
 use wire::ShardId;
 
-use super::{Work, connect, spawn};
+use super::{Work, connect, rivals, spawn};
 use crate::{
     disk::checksummed,
     ownership::{Owners, ROLL_CALL_LASTS, is_genuine},
-    restore::note,
     shared::Shared,
 };
 
@@ -71,7 +70,7 @@ fn leave(
         .ok_or_else(|| Error::Unavailable("it has yet to get its keys".into()))?;
     // This also shows that the store is mounted.
     let owners = connection.call(|store| Owners::read(store, &directory))?;
-    let was_restored = || connection.call(|store| note::is_there(store, &directory));
+    let was_restored = || connection.call(|store| rivals::was_restored(shared, store, &directory));
     let began = Instant::now();
     if !owners.include(log.end.history) {
         return Ok(Footprinted::NotOurStore);

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use archive::{Error, Store};
-use directory::{Directory, Trust};
+use directory::{Directory, HistoryRank, Trust};
 use server::{ArchiveProgress, Backup, Done, Endings};
+use types::{Departure, Probed};
 use wire::ShardId;
 
 use super::{Work, connect, spawn};
@@ -36,11 +37,11 @@ fn with_latest<T>(
     let ours = shared.directory().ok_or("this server is starting")?;
     let read = |store: &Store| {
         let backup = genuine(store, &ours, shard)?;
-        Ok(match move_after(backup.as_ref(), store, &ours)? {
-            Some(Move { other, .. }) => Err(ArchiveProgress::forgotten_move(
-                Some(&*other).filter(|it| !it.is_empty()),
-            )),
-            None => Ok(then(backup, store, &ours)?),
+        Ok(match farewell(store, &ours)? {
+            Some(note) if stands(&note, backup.as_ref(), store, &ours)? => Err(
+                ArchiveProgress::forgotten_move(Some(&*note.other).filter(|it| !it.is_empty())),
+            ),
+            _ => Ok(then(backup, store, &ours)?),
         })
     };
     connect(shared, None)
@@ -49,26 +50,52 @@ fn with_latest<T>(
         .inspect_err(|why| tracing::warn!("shard {shard} cannot go on, since {why}"))
 }
 
-fn move_after(
+/// For an operator's command. `unnoted` is judged as if the store had it.
+pub(super) fn find_move(
+    store: &Store,
+    ours: &Directory,
+    unnoted: Option<(HistoryRank, u64)>,
+) -> Result<Probed, Error> {
+    let backed_up = backups::shards(store, ours.group)?;
+    let noted = farewell(store, ours)?.map(|it| (it.at, Some(it.other)));
+    let mut departure = None;
+    if let Some((at, to)) = noted.max(unnoted.map(|at| (at, None))) {
+        let backup = match backed_up.iter().max() {
+            Some(&youngest) => genuine(store, ours, youngest)?,
+            None => None,
+        };
+        let other = to.clone().unwrap_or_else(|| "another store".into());
+        let stands = stands(&Move { at, other }, backup.as_ref(), store, ours)?;
+        departure = stands.then_some(Departure { at, to });
+    }
+    Ok(Probed {
+        departure,
+        backed_up,
+        ..Probed::default()
+    })
+}
+
+fn farewell(store: &Store, ours: &Directory) -> Result<Option<Move>, Error> {
+    // A copy of the last store may have brought its note along.
+    let mut in_use = ours.archive.iter().flat_map(|it| it.stores());
+    Ok(Move::farewell(store, ours)?.filter(|it| !in_use.any(|(_, url)| *url == it.other)))
+}
+
+/// Whether the group has not used the store since that note.
+fn stands(
+    note: &Move,
     backup: Option<&Backup>,
     store: &Store,
     ours: &Directory,
-) -> Result<Option<Move>, Error> {
-    // A copy of the last store may have brought its note along.
-    let mut in_use = ours.archive.iter().flat_map(|it| it.stores());
-    let note = Move::farewell(store, ours)?;
-    let Some(note) = note.filter(|it| !in_use.any(|(_, url)| *url == it.other)) else {
-        return Ok(None);
-    };
-    // The operator pauses the archive on the way to the next store, so our own settings may be later than the note.
-    let stands = match backup {
+) -> Result<bool, Error> {
+    // A pause or a `recover` makes our own settings later than a move that we missed.
+    Ok(match backup {
         Some(backup) => !note.is_before(backup),
         // Nothing marks a return to the store, and with the archive off there would be nothing to repeat either.
         None if note.other.is_empty() => note.is_news_to(ours),
         // The guide has the backups deleted from a store that was left.
         None => note.is_news_to(ours) || !note.is_undone(store, ours)?,
-    };
-    Ok(stands.then_some(note))
+    })
 }
 
 /// The shard decides whether one under an ended key counts.

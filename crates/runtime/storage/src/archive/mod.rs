@@ -19,6 +19,7 @@ mod owner;
 mod probe;
 mod purge;
 mod ranks;
+mod rivals;
 mod sample;
 mod strays;
 mod sweep;
@@ -67,6 +68,7 @@ pub struct ArchiveClient {
     comparisons: Mutex<probe::Comparisons>,
     /// The paths of the objects whose earlier versions are all that each shard's last sweep had left to purge.
     awaited_versions: Mutex<BTreeMap<ShardId, Vec<String>>>,
+    settled: Mutex<rivals::Settled>,
     running: Mutex<BTreeMap<Work, usize>>,
     threads: Mutex<Threads>,
 }
@@ -113,6 +115,7 @@ impl Default for ArchiveClient {
             transfers: Mutex::default(),
             comparisons: Mutex::default(),
             awaited_versions: Mutex::default(),
+            settled: Mutex::default(),
             running: Mutex::default(),
             threads: Mutex::default(),
         }
@@ -280,6 +283,7 @@ pub fn keep_checking(shared: &Shared) {
         if shared.data_dir.tuning().answers_roll_calls {
             lookout.tick(shared, &connection);
         }
+        rivals::settle_root(shared, &connection);
         let is_fresh = checked
             .as_ref()
             .is_some_and(|(url, at)| *url == connection.url && at.elapsed() < CHECK_INTERVAL);

@@ -146,14 +146,28 @@ fn carry_out(
                     .filter(|it| !known.includes(it) && it.is_from(group, &root, known));
             }
         }
-        ProbeStep::FindRestore { next_root } => {
+        ProbeStep::FindMove { unnoted } => {
+            store.ping(group, MARK_TIMEOUT)?;
+            store.require_mark(group);
+            if let Some(ours) = shared.directory() {
+                return super::last_backup::find_move(&store, &ours, unnoted);
+            }
+        }
+        ProbeStep::FindRestore {
+            next_root,
+            is_stolen,
+        } => {
             // A folder that is not mounted would take the note, and hide it once the store is back.
             store.ping(group, MARK_TIMEOUT)?;
             if let Some(number) = next_root {
                 store.put(&note::root_path(group, number), &[])?;
+                if is_stolen {
+                    store.put(&note::settled_path(group, number), &[])?;
+                }
             }
-            if let Some(directory) = shared.directory() {
-                probed.restored = note::read_signed(&store, group, &directory.roots())?;
+            if let Some(roots) = shared.directory().map(|it| it.roots()) {
+                probed.restored =
+                    note::read_signed(&store, group, &[roots.current(), roots.successor()])?;
             }
         }
         ProbeStep::Mark => store.mark(group)?,

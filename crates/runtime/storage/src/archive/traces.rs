@@ -6,10 +6,9 @@ use archive::{Error, Store};
 use server::{Done, LogOutline, Traces};
 use wire::ShardId;
 
-use super::{PING_TIMEOUT, Work, connect, footprints::Folder, ranks, spawn};
+use super::{PING_TIMEOUT, Work, connect, footprints::Folder, ranks, rivals, spawn};
 use crate::{
     ownership::{End, Move, Owners},
-    restore,
     shared::Shared,
 };
 
@@ -37,7 +36,7 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
     let mut look = |store: &Store| {
         let folder = Folder::read(store, &directory, shard)?;
         traces.footprints = folder.lacking_from(log, &Owners::read(store, &directory)?);
-        traces.is_restored = restore::note::is_there(store, &directory)?;
+        traces.is_restored = rivals::was_restored(shared, store, &directory)?;
         if traces.is_restored || !traces.footprints.is_empty() {
             return Ok(None);
         } else if ranks::are_in_use(&directory) || !folder.has_any_of(log.end.history) {

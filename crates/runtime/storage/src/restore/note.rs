@@ -4,8 +4,9 @@
 //! `bootstrap` leaves one in the new group's folder, so that a rival sees the group before it has made any backup.
 
 use archive::{Error, Store};
-use directory::{Bootstrapped, Directory, RestoredAs, Roots, Signed, Statement};
+use directory::{Bootstrapped, RestoredAs, Roots, Signed, Statement};
 use serde::de::DeserializeOwned;
+use wire::RootPublic;
 
 pub trait Note: Statement + DeserializeOwned {
     const NAME: &str;
@@ -30,20 +31,20 @@ pub fn leave<T: Note>(store: &Store, group: u64, note: &Signed<T>) -> Result<(),
 
 /// A note that the root has not signed counts for nothing.
 pub fn read<T: Note>(store: &Store, group: u64, roots: &Roots) -> Result<Option<T>, Error> {
-    Ok(read_signed(store, group, roots)?.map(|it| it.value))
+    let signers = [roots.current(), roots.successor()];
+    Ok(read_signed(store, group, &signers)?.map(|it| it.value))
 }
 
 pub(crate) fn read_signed<T: Note>(
     store: &Store,
     group: u64,
-    roots: &Roots,
+    signers: &[RootPublic],
 ) -> Result<Option<Signed<T>>, Error> {
     let bytes = match store.read_whole(&T::path(group)) {
         Err(Error::Missing(_)) => return Ok(None),
         read => read?,
     };
     let note = postcard::from_bytes::<Signed<T>>(&bytes).ok();
-    let signers = [roots.current(), roots.successor()];
     Ok(note.filter(|it| signers.iter().any(|root| it.is_from(group, root))))
 }
 
@@ -52,16 +53,7 @@ pub fn root_path(group: u64, number: u8) -> String {
     format!("group-{group:016x}/root-{number}")
 }
 
-/// Logs the group that has taken this one's place.
-pub(crate) fn is_there(store: &Store, directory: &Directory) -> Result<bool, Error> {
-    let note = read::<RestoredAs>(store, directory.group, &directory.roots())?;
-    if let Some(note) = &note {
-        tracing::warn!(
-            "this group was restored as group {:016x}, so it serves nobody. Delete {} from the store only if that \
-             group has never run",
-            note.group,
-            RestoredAs::path(directory.group)
-        );
-    }
-    Ok(note.is_some())
+/// An empty object that ends the notes of the roots before that one.
+pub fn settled_path(group: u64, number: u8) -> String {
+    root_path(group, number) + "-settled"
 }

@@ -68,7 +68,21 @@ pub fn note_leaving(
     present: Option<&Archive>,
     wanted: Option<&Archive>,
 ) -> anyhow::Result<()> {
-    let api::PublicDirectory { layout, signed, .. } = group.latest_directory()?;
+    let api::PublicDirectory {
+        layout,
+        signed,
+        version,
+        ..
+    } = group.latest_directory()?;
+    for (region, url) in wanted.into_iter().flat_map(Archive::stores) {
+        if present.is_none_or(|it| it.url_in(&region).is_none()) {
+            let (at, other) = ((signed.history_rank(), version), url.clone());
+            match UnnotedMoves::add(paths, &super::trail::no_store(&region), Move { at, other }) {
+                Ok(()) | Err(authority::Error::Offline(_)) => {}
+                Err(why) => eprintln!("the authority's folder cannot note the new store: {why}"),
+            }
+        }
+    }
     for (region, url) in present.into_iter().flat_map(Archive::stores) {
         let next = wanted.and_then(|it| it.url_in(&region));
         let probe = ArchiveProbe {

@@ -2,75 +2,88 @@
 
 use anyhow::bail;
 use api::{ArchiveProbe, ProbeStep, PublicDirectory};
-use authority::{Paths, UnnotedMoves};
-use directory::{Archive, ServerId};
-use storage::ownership::Move;
+use authority::Paths;
+use directory::ServerId;
 
-use super::ownership::ask_any;
+use super::{
+    await_leaders,
+    ownership::ask_any,
+    trail::{Trail, Used},
+};
 use crate::{consent::Consent, group::Group};
 
 /// Gives the group the records of credentials in its backups. Those count for nothing once their root has been replaced.
+///
+/// A store that cannot be read must not hold up the roll of a group that can have forgotten nothing.
 pub fn recall_credentials(
     group: &mut Group,
+    paths: &Paths,
     seen: &PublicDirectory,
+    has_heard_all: bool,
     consent: &Consent,
 ) -> anyhow::Result<()> {
-    let layout = &seen.layout;
-    for (region, url) in seen.archive.iter().flat_map(Archive::stores) {
-        let is_there = |it: &_| *layout.region_of(layout.shards[it].placement.home) == region;
-        for shard in layout.open_shards().filter(is_there) {
-            let probe = ArchiveProbe {
-                url: url.clone(),
-                token: 0,
-                step: ProbeStep::Recall { shard },
-            };
-            match ask_any(group, layout, &region, &probe).map(|it| it.credentials) {
-                Ok(None) => {}
-                Ok(Some(records)) => _ = group.ask(|server| server.publish(&records))?,
-                Err(why) => {
-                    consent.ask(&format!(
-                        "The backups in {} cannot be read: {why}. Any revocation of a credential that only they and the lost \
-                         servers have would be undone, so repeat those afterwards.",
-                        url.escape_debug()
-                    ))?;
-                    break;
+    let mut unread = Vec::new();
+    for Trail { region, stores, .. } in Trail::of_each_region(group, paths, seen)? {
+        for Used { url, backed_up } in stores {
+            let mut failure = backed_up.as_ref().err().cloned();
+            for shard in backed_up.unwrap_or_default() {
+                let probe = ArchiveProbe {
+                    url: url.clone(),
+                    token: 0,
+                    step: ProbeStep::Recall { shard },
+                };
+                match ask_any(group, &seen.layout, &region, &probe).map(|it| it.credentials) {
+                    Ok(None) => {}
+                    Ok(Some(records)) => _ = group.ask(|server| server.publish(&records))?,
+                    Err(why) => {
+                        failure = Some(why);
+                        break;
+                    }
                 }
             }
+            unread.extend(failure.map(|why| (url, why)));
         }
     }
-    Ok(())
+    let is_intact = has_heard_all && !seen.has_lost_a_history() && seen.signed.recovery.is_none();
+    // Servers that have lost their disks still answer, but elect nobody.
+    if unread.is_empty() || is_intact && await_leaders(group).is_ok() {
+        return Ok(());
+    }
+    unread.iter().try_for_each(|(url, why)| {
+        consent.ask(&format!(
+            "The backups in {} cannot be read: {why}. Any revocation of a credential that only they and the lost \
+             servers have would be undone, so repeat those afterwards.",
+            url.escape_debug()
+        ))
+    })
 }
 
-/// Servers that missed a move would read the old store's backups, and that store may have no note to stop them.
+/// Shards wait for the operator if their store says that it was left. Any other move would go unnoticed.
 pub fn check_missed_no_move(
+    group: &Group,
     paths: &Paths,
     seen: &PublicDirectory,
     lost: &[ServerId],
 ) -> anyhow::Result<()> {
-    let unnoted = UnnotedMoves::<Move>::read(paths, seen.group)?;
-    let Some(archive) = &seen.archive else {
+    let trails = Trail::of_each_region(group, paths, seen)?;
+    let hidden = (trails.iter()).find_map(|it| it.known_only_to.as_ref().zip(it.stores.last()));
+    let Some((file, last)) = hidden else {
         return Ok(());
     };
-    let (mut options, mut left) = (String::new(), None);
-    for (region, url) in archive.stores() {
-        // `recover` gives the survivors' old settings a new epoch.
-        let is_recovered = archive.unconfirmed.contains(&region);
-        let note = (unnoted.notes.get(url)).filter(|it| {
-            !it.other.is_empty()
-                && (is_recovered || it.is_since(seen.signed.history_rank(), archive.epoch))
-        });
-        left = left.or(note.map(|_| url));
-        let region = region.0.map_or(String::new(), |it| format!("{it}="));
-        options += &format!(" --archive '{region}{}'", note.map_or(url, |it| &it.other));
-    }
-    if let Some(left) = left {
-        bail!(
-            "the servers that are left missed the move from {left}, whose backups lack later revocations and erasures. Nothing \
-             was changed. First run `wrenfield recover {}{options}`, or give any store that the group went to after that. \
-             Only if the move never took effect, delete {} instead",
-            Vec::from_iter(lost.iter().map(ServerId::to_string)).join(" "),
-            unnoted.file.display()
-        );
-    }
-    Ok(())
+    let option = |Trail { region, stores, .. }: &Trail| {
+        let region = region
+            .0
+            .as_ref()
+            .map_or(String::new(), |it| format!("{it}="));
+        Some(format!(" --archive '{region}{}'", stores.last()?.url))
+    };
+    bail!(
+        "the servers that are left missed the move to {}, whose backups have later revocations and erasures. Nothing \
+         was changed. First run `wrenfield recover {}{}`, or give any store that the group went to after that. \
+         Only if the move never took effect, delete {} instead",
+        last.url,
+        Vec::from_iter(lost.iter().map(ServerId::to_string)).join(" "),
+        String::from_iter(trails.iter().filter_map(option)),
+        file.display()
+    )
 }

@@ -11,19 +11,29 @@ use storage::restore::note::Note;
 use super::ownership::ask_any;
 use crate::group::Group;
 
-/// A store that cannot be asked must not hold up a cure. `next_root` is the number of the root that is about to take over,
-/// if one is. The store is told of that first, since no note by the present root will stop the group afterwards.
+/// A root that is about to take over.
+#[derive(Clone, Copy)]
+pub struct NextRoot {
+    pub number: u8,
+    pub replaces_a_stolen_one: bool,
+}
+
+/// A store that cannot be asked must not hold up a cure. It is told of any `next_root` first, since no later note by the
+/// present root will stop the group. If it cannot be told now, the servers tell it once they can.
 pub fn check_is_not_replaced(
     group: &Group,
     seen: &PublicDirectory,
     roots: &Roots,
-    next_root: Option<u8>,
+    next_root: Option<NextRoot>,
 ) -> anyhow::Result<()> {
     for (region, url) in seen.archive.iter().flat_map(Archive::stores) {
         let probe = ArchiveProbe {
             url: url.clone(),
             token: 0,
-            step: ProbeStep::FindRestore { next_root },
+            step: ProbeStep::FindRestore {
+                next_root: next_root.map(|it| it.number),
+                is_stolen: next_root.is_some_and(|it| it.replaces_a_stolen_one),
+            },
         };
         let probed = ask_any(group, &seen.layout, &region, &probe).unwrap_or_default();
         if let Some(note) = probed.restored

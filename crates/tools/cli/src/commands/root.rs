@@ -286,12 +286,15 @@ impl Roll {
         let mut survey = self.without.current(authority, &mut group)?;
         let seen = survey.latest();
         // An unsafe recovery would repeat them, but may have yet to.
-        if seen.signed.root_number() < authority.root_number()
-            && (!self.without.servers.is_empty()
-                || seen.has_lost_a_history()
-                || seen.signed.recovery.is_some())
-        {
-            crate::archiving::recall_credentials(&mut group, seen, &self.consent)?;
+        if seen.signed.root_number() < authority.root_number() {
+            let has_heard_all = self.without.servers.is_empty();
+            crate::archiving::recall_credentials(
+                &mut group,
+                paths,
+                seen,
+                has_heard_all,
+                &self.consent,
+            )?;
             survey = self.without.current(authority, &mut group)?;
         }
         let (signed, cut_off) = loop {
@@ -309,7 +312,10 @@ impl Roll {
             true => authority.roots(),
             false => (authority.directory().roots()).as_of(&survey.latest().signed.rollovers),
         };
-        let next_root = Some(authority.root_number());
+        let next_root = Some(crate::archiving::NextRoot {
+            number: authority.root_number(),
+            replaces_a_stolen_one: self.stolen,
+        });
         crate::archiving::check_is_not_replaced(&group, survey.latest(), &roots, next_root)?;
         if let Some(allowed) = signed
             .mandate

@@ -92,6 +92,7 @@ impl UnsafeRecovery {
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
         crate::archiving::check_missed_no_move(
+            &group,
             paths,
             &directory,
             &Vec::from_iter(lost.iter().copied()),

@@ -66,6 +66,9 @@ fn claim_each(
                 return Ok(None);
             }
             note::leave(&store, ours.group, &claim)?;
+            if let root @ 1.. = ours.signed.root_number() {
+                store.put(&note::settled_path(ours.group, root), &[])?;
+            }
             let source = Source {
                 url: url.clone(),
                 store,
@@ -83,7 +86,8 @@ fn claim_each(
             Ok(Some(rivals)) if rivals.is_empty() => {}
             Ok(Some(rivals)) => consent.ask(&format!(
                 "{url} shows that another restore has run, as group {}. This one would lack its reports and revocations, and \
-                 would stop it from serving. Go on only if you have abandoned that group.",
+                 would stop it from serving once it reads that store. Go on only if you have abandoned that group, and have \
+                 stopped its servers.",
                 text::list(rivals.keys().map(|it| format!("{it:016x}")))
             ))?,
             Ok(None) => bail!(
@@ -99,7 +103,7 @@ fn claim_each(
     Ok(())
 }
 
-/// A group heeds no note from a root that it has replaced, since a thief may have that key.
+/// Once the store shows a roll, the group heeds no new note from the root that it replaced, since a thief may have that key.
 fn check_can_stop(
     rivals: &Rivals,
     Source { url, store, .. }: &Source,

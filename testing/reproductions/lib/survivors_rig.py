@@ -1,0 +1,66 @@
+"""What the scripts share in which servers 4 and 5 miss something, and 1 to 3 are then lost."""
+
+import os
+import re
+import shlex
+import shutil
+
+from group import need
+from https import call
+from restore_rig import wait_for
+from sources_rig import Group, begin_unsafe_recovery, destroy, say
+
+LOST, SURVIVORS = (1, 2, 3), (4, 5)
+
+
+class Survivors(Group):
+    def __init__(self):
+        super().__init__([1] * 5)
+        self.found()
+        self.enroll("van")
+        need(self.report("van", ["private"], patience=60), "an ack")
+
+    def stop_the_survivors(self):
+        """Returns once the others serve without them."""
+        self.kill(*SURVIVORS)
+        wait_for("new leaders", lambda: self.run("vehicles", "--server", 1, timeout=20).returncode == 0)
+
+    def revoke_from_another_machine(self, name):
+        """So that the authority's folder has no record of it."""
+        os.mkdir(elsewhere := f"{self.root}/admins-machine")
+        shutil.copy(f"{self.dir}/revocations.json", elsewhere)
+        admin = "--credentials", f"{self.dir}/admin", "--api", self.addresses(1)[2]
+        self.run_from(elsewhere, "credential", "revoke", name, *admin).check_returncode()
+
+    def lose_the_others(self):
+        destroy(self, *LOST)
+        self.start_and_await(*SURVIVORS)
+
+    def start_and_await(self, *servers):
+        self.start(*servers)
+        for it in servers:
+            wait_for(f"server {it}", lambda it=it: self.directory_at(it))
+
+    def directory_at(self, server):
+        status, directory = call(self, server, "admin", "GET", "/v1/directory")
+        return directory if status == 200 else {}
+
+    def recover_unsafely(self, store):
+        """Does as `unsafe-recover` and `status` say. `store` is the one that the group last used."""
+        print(refusal := self.run("unsafe-recover", *LOST, input="").stderr)
+        if advice := re.search(r"First run `wrenfield (.*?)`", refusal):
+            say(self, *shlex.split(advice[1]), "--yes")
+        recovery, log = begin_unsafe_recovery(self, LOST)
+        for site in "s1", "s2", "s3":
+            self.add(site)
+
+        def is_done():
+            has_ended, advice = recovery.poll() is not None, " ".join(self.status().get("advice", []))
+            if f"archive set {store}" in advice or (has_ended and "paused until" in advice):
+                return say(self, "archive", "set", store).returncode == 0 and has_ended
+            if "archive off` again" in advice:
+                say(self, "archive", "off")
+            return has_ended
+
+        wait_for("repair", is_done, 300)
+        print(open(log).read())
