@@ -1,7 +1,7 @@
-# Bug 1467: the check of old disks ignores mailboxes
+# Bug 1467: the check of old disks ignored mailboxes
 
-Status: open. Found by a tester of bug 1061's fix.
+Status: fixed. Found by a tester of bug 1061's fix.
 
-`inspect --left-behind` passes a disk with the only copy of a command's result, or of its erasure. It compares only sessions. No fix has been tried.
+`inspect --left-behind` passed a disk with the only copy of a command's result, or of its erasure. It has the cause and the fix of [bug 1461](bug-1461-the-check-of-old-disks-ignores-credentials.md).
 
-The open case is `histories/left_behind_misses_results.py`.
+The case is `histories/left_behind_names_every_kind.py`, under number 1461.

@@ -32,7 +32,6 @@ group.lose_the_others()
 if "recover" in sys.argv:
     say(group, "recover", *LOST, "--yes")
 group.recover_unsafely(new.url)
-group.await_health()
 is_back = new.url not in group.must("archive")
 erased = group.query("van", "--skip-lost")[0]
 is_served = is_acknowledged(group, tracker(group, "van"))

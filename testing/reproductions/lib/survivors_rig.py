@@ -46,7 +46,7 @@ class Survivors(Group):
         return directory if status == 200 else {}
 
     def recover_unsafely(self, store):
-        """Does as `unsafe-recover` and `status` say. `store` is the one that the group last used."""
+        """Does as `unsafe-recover` and `status` say, until the group is healthy. `store` is the one that the group last used."""
         print(refusal := self.run("unsafe-recover", *LOST, input="").stderr)
         if advice := re.search(r"First run `wrenfield (.*?)`", refusal):
             say(self, *shlex.split(advice[1]), "--yes")
@@ -55,12 +55,14 @@ class Survivors(Group):
             self.add(site)
 
         def is_done():
-            has_ended, advice = recovery.poll() is not None, " ".join(self.status().get("advice", []))
-            if f"archive set {store}" in advice or (has_ended and "paused until" in advice):
-                return say(self, "archive", "set", store).returncode == 0 and has_ended
-            if "archive off` again" in advice:
-                say(self, "archive", "off")
-            return has_ended
+            has_ended, status = recovery.poll() is not None, self.status()
+            advice = " ".join(status.get("advice", []))
+            if step := re.search(r"so run `wrenfield (archive .*?)` again", advice):
+                say(self, *shlex.split(step[1]))
+            elif has_ended and "paused until" in advice:
+                say(self, "archive", "set", store)
+            else:
+                return has_ended and status.get("condition") == "healthy"
 
         wait_for("repair", is_done, 300)
         print(open(log).read())

@@ -283,7 +283,7 @@ pub struct Draft {
     /// The records that an earlier root made away from this folder.
     pub foreign: Vec<Credential>,
     series: keys::SeriesSecret,
-    credentials: CredentialList,
+    pub credentials: CredentialList,
     reserved: Vec<wire::Prefix>,
 }
 

@@ -47,13 +47,11 @@ impl Inspect {
         lines.iter().for_each(|it| println!("{it}"));
         ensure!(
             lines.is_empty(),
-            "the restored group lacks those, and this disk may have the last copy. Repeat each revocation, new key and \
-             erasure in the new group. To read the reports, give the old disks to `wrenfield restore --rehearse`, and query \
-             or export from that group"
+            "the restored group lacks those, and this disk may have the last copy. Repeat each revocation, new key, \
+             erasure, command and other change in the new group. To read the reports and results, give the old disks to \
+             `wrenfield restore --rehearse`, and ask that group"
         );
-        println!(
-            "the restore took every report, and every vehicle's key, that this disk has; mailboxes and credentials are not compared"
-        );
+        println!("the restore took all that this disk has");
         Ok(())
     }
 

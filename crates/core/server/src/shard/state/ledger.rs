@@ -196,6 +196,34 @@ pub(crate) enum Command {
 }
 
 impl Ledger {
+    /// The rest is of this group's own keys and logs. See [`facts`](super::facts) for why it is all listed.
+    pub fn what_users_made(&self) -> &Workshops {
+        let Self {
+            workshops,
+            series: _,
+            rollovers: _,
+            step: _,
+            era: _,
+            retirement: _,
+            forced: _,
+            rekeys: _,
+            keys_since: _,
+            flush_extra_eighths: _,
+            compactions: _,
+            grants: _,
+            configuration: _,
+            expire_before: _,
+            log_number: _,
+            history: _,
+            copy: _,
+            imported: _,
+            endings_repeated: _,
+            backed_up_since: _,
+            version: _,
+        } = self;
+        workshops
+    }
+
     pub fn key_step(&self) -> KeyStep {
         KeyStep {
             series: self.series.map_or(0, |key| key.series),

@@ -74,7 +74,7 @@ pub(crate) struct Mailbox {
     /// The latest dates of issue and of expiry among the letters that it has forgotten.
     pub forgotten: (WallTime, WallTime),
     /// All that group version 2 keeps of `spent`: oldest first, each until a date.
-    spent_in_v2: Vec<(CommandId, WallTime)>,
+    pub(super) spent_in_v2: Vec<(CommandId, WallTime)>,
     /// A vehicle that was never given a letter, or has a new tracker, could not tell that one which was signed again
     /// was a repeat.
     #[serde(with = "since_v3")]

@@ -13,6 +13,7 @@ pub mod compression;
 mod contents;
 pub(crate) mod endings;
 pub mod entry;
+pub mod facts;
 mod flush;
 pub mod index;
 mod layers;

@@ -56,6 +56,10 @@ impl Fate {
 }
 
 impl SpentIds {
+    pub fn ids(&self) -> impl Iterator<Item = CommandId> {
+        self.ids.iter().map(|it| it.id)
+    }
+
     pub fn bytes(&self) -> u64 {
         (self.ids.len() + self.pushed_out.len()) as u64 * SPENT_ID_BYTES
     }

@@ -206,7 +206,13 @@ pub(super) fn run(
         }
     }
     write_servers(paths, &draft, &shards, &stores)?;
-    super::taken::record(paths, &survey, &shards, !lacking.is_empty())?;
+    super::taken::record(
+        paths,
+        &survey,
+        &shards,
+        &draft.credentials,
+        !lacking.is_empty(),
+    )?;
     if paths.authority().exists() {
         fs::remove_dir_all(paths.authority()).context("cannot clear what an earlier run left")?;
     }

@@ -1,4 +1,4 @@
-//! What a restore took of each session, so that an old disk can be checked for anything more before it is wiped.
+//! What a restore took, so that an old disk can be checked for anything more before it is wiped.
 //!
 //! A group that runs on without its store cannot know that it has been restored, and only its disks have what it does.
 
@@ -12,13 +12,14 @@ use std::{
 use anyhow::{Context, ensure};
 use api::WallTime;
 use authority::Paths;
+use directory::CredentialList;
 use serde::{Deserialize, Serialize};
 use server::{
-    Checkpoint,
+    facts::{self, Fact, Kind, Reached},
     restore::{OnDisks, RestoredShard},
 };
 use storage::restore::StoppedDisk;
-use wire::{SessionId, ShardId};
+use wire::ShardId;
 
 use super::survey::{self, Survey};
 use crate::text;
@@ -26,61 +27,46 @@ use crate::text;
 #[derive(Serialize, Deserialize)]
 struct Taken {
     from_group: u64,
-    sessions: Vec<(u64, Reached)>,
+    facts: BTreeMap<u64, Reached>,
     /// The date from which each shard's reports were counted, but in no source.
     lost_from: Vec<(ShardId, WallTime)>,
     /// Some reports before those dates were in no source either.
     has_holes: bool,
 }
 
-/// How far a session had got.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Reached {
-    reports: u64,
-    hash: String,
-    erased: u64,
-    keys: u8,
-    revoked: bool,
-}
-
 fn file(paths: &Paths) -> PathBuf {
     paths.dir().join("restored-sessions.json")
-}
-
-fn sessions_at(
-    checkpoint: &Checkpoint,
-) -> impl Iterator<Item = (SessionId, Reached, api::Summary)> {
-    let summaries = server::sessions_at(checkpoint).into_iter().flatten();
-    (summaries.zip(server::positions_at(checkpoint))).map(|((id, summary), (_, position))| {
-        let reached = Reached {
-            reports: summary.reports,
-            hash: hex::encode(position.hash),
-            erased: summary.erased,
-            keys: summary.key_replacements,
-            revoked: summary.revoked,
-        };
-        (id, reached, summary)
-    })
 }
 
 pub(super) fn record(
     paths: &Paths,
     survey: &Survey,
     shards: &BTreeMap<ShardId, RestoredShard>,
+    credentials: &CredentialList,
     has_holes: bool,
 ) -> anyhow::Result<()> {
-    // A parent's id is below its children's, so the latest shard of each session has the last word.
-    let sessions = survey.backups().flat_map(|it| sessions_at(&it.checkpoint));
-    let mut sessions = BTreeMap::from_iter(sessions.map(|(id, it, _)| (id.0, it)));
+    let sources = survey
+        .backups()
+        .flat_map(|it| facts::of_shard(&it.checkpoint));
     // The new group has other sources' endings too, but has changed the hashes of sessions that lost reports.
-    for (id, ours, _) in shards.values().flat_map(|it| sessions_at(&it.checkpoint)) {
-        let known = sessions.entry(id.0).or_default();
-        (known.erased, known.keys, known.revoked) = (ours.erased, ours.keys, ours.revoked);
+    let ours = shards
+        .values()
+        .flat_map(|it| facts::of_shard(&it.checkpoint));
+    let ours = ours.filter(|it| !matches!(it.kind, Kind::Reports));
+    let mut taken = BTreeMap::new();
+    for Fact { id, reached, .. } in sources
+        .chain(ours)
+        .chain(facts::of_group(&survey.record, credentials))
+    {
+        let furthest = taken.entry(id).or_insert(reached);
+        if reached.0 > furthest.0 {
+            *furthest = reached;
+        }
     }
     let lost_from = (shards.iter()).filter_map(|(id, it)| Some((*id, it.lost_from?)));
     let taken = serde_json::to_vec(&Taken {
         from_group: survey.record.id,
-        sessions: sessions.into_iter().collect(),
+        facts: taken,
         lost_from: lost_from.collect(),
         has_holes,
     })?;
@@ -89,7 +75,7 @@ pub(super) fn record(
         .with_context(|| format!("cannot write {}", file(paths).display()))
 }
 
-/// A line for each vehicle of which the disk has something that the restore into `paths` did not take.
+/// A line for the group, and for each vehicle, of which the disk has something that the restore into `paths` did not take.
 pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<String>> {
     let taken = fs::read(file(paths)).with_context(|| {
         format!(
@@ -110,10 +96,16 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
     let record = (disk.record.clone())
         .context("its directory is missing or damaged, so check the other disks of its shards")?;
     let (replicas, damaged) = survey::replay(&[disk], &record)?;
-    let (sessions, lost_from) = (
-        BTreeMap::from_iter(taken.sessions),
-        BTreeMap::from_iter(taken.lost_from),
-    );
+    let lost_from = BTreeMap::from_iter(taken.lost_from);
+    let lacking = |it: &Fact| it.beyond(taken.facts.get(&it.id).copied().unwrap_or_default());
+    let mut more = BTreeMap::<String, BTreeSet<String>>::new();
+    let mut add = |whose, what| _ = more.entry(whose).or_default().insert(what);
+    for what in facts::of_group(&record, &record.signed.credentials)
+        .iter()
+        .filter_map(lacking)
+    {
+        add("the group".into(), what);
+    }
     let holes = "any of the history that `restore` named as lost, which is not checked";
     let mut lines = BTreeSet::from_iter(taken.has_holes.then(|| holes.to_owned()));
     for (shard, OnDisks { replicas, tails }) in &replicas {
@@ -122,35 +114,31 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
                 "shard {shard}: a log without its checkpoint, so not checked"
             ));
         }
-        for (id, theirs, summary) in replicas.iter().flat_map(|it| sessions_at(it.checkpoint())) {
-            let mut more = theirs.beyond(&sessions.get(&id.0).cloned().unwrap_or_default());
-            if let Some(&from) = lost_from.get(shard)
-                && summary.last_heard.is_some_and(|(at, _)| at >= from)
-            {
-                more.push(format!("reports from {} on", super::date(from)));
+        for checkpoint in replicas.iter().map(|it| it.checkpoint()) {
+            let summaries =
+                BTreeMap::from_iter(server::sessions_at(checkpoint).into_iter().flatten());
+            let vehicle = |id| text::vehicle(id, summaries.get(&id).map_or(&None, |it| &it.name));
+            for fact in facts::of_shard(checkpoint) {
+                if let Some((id, what)) = fact.session.zip(lacking(&fact)) {
+                    add(vehicle(id), what);
+                }
             }
-            if !more.is_empty() {
-                let vehicle = text::vehicle(id, &summary.name);
-                lines.insert(format!("{vehicle}: {}", text::list(more)));
+            for (&id, summary) in &summaries {
+                if let Some(&from) = lost_from.get(shard)
+                    && summary.last_heard.is_some_and(|(at, _)| at >= from)
+                {
+                    add(
+                        vehicle(id),
+                        format!("reports from {} on", super::date(from)),
+                    );
+                }
             }
         }
     }
+    lines.extend(
+        more.iter()
+            .map(|(whose, what)| format!("{whose}: {}", text::list(what))),
+    );
     let unread = (damaged.iter()).map(|it| format!("{}: damaged, so not checked", it.display()));
     Ok(lines.into_iter().chain(unread).collect())
-}
-
-impl Reached {
-    fn beyond(&self, ours: &Self) -> Vec<String> {
-        let later = self.reports.saturating_sub(ours.reports);
-        let differs = self.reports > 0 && self.reports == ours.reports && self.hash != ours.hash;
-        let is_revoked = self.revoked && (self.keys, true) > (ours.keys, ours.revoked);
-        let more = [
-            (later > 0).then(|| text::count(later, "later report")),
-            differs.then(|| "other reports under the same numbers".into()),
-            (self.keys > ours.keys).then(|| "a new key".into()),
-            is_revoked.then(|| "a revocation".into()),
-            (self.erased > ours.erased).then(|| "an erasure".into()),
-        ];
-        more.into_iter().flatten().collect()
-    }
 }
