@@ -21,4 +21,4 @@ A thief who deletes both objects gains nothing while a running server has seen t
 
 **Cost.** If the store was away for that roll, a note that the thief had left stops the group until it is deleted. Earlier releases settle nothing, so the rule begins with group version 3.
 
-**Tests.** `histories/rival_is_not_stopped.py` with `moved`, `away` and `asleep`. In the simulation, `rivals::a_replaced_roots_note_stops_a_group_...` and `rivals::a_thief_of_a_replaced_root_cannot_stop_...`.
+**Tests.** `histories/rival_is_not_stopped.py` with `moved` and `away`. In the simulation, `rivals::a_replaced_roots_note_stops_a_group_...` and `rivals::a_thief_of_a_replaced_root_cannot_stop_...`.

@@ -16,8 +16,12 @@ for van in "answered", "asked", "erased", "stolen":
 old.must("credential", "issue", "sender", "dispatch")
 old.must("credential", "issue", "reader", "leaver", "--out", reader := f"{old.root}/leaver")
 ask = lambda van: old.must("command", "send", van, "--payload", "where?")
-answer = lambda van: old.must("receive", van, "--to", old.addresses(1)[0], "--exec", "cat >/dev/null; printf SECRET")
-has_result = lambda van: any(it in old.must("command", "status", van, "--json") for it in ("SECRET", "U0VDUkVU"))
+answer = lambda van: old.must(
+    "receive", van, "--to", old.addresses(1)[0], "--exec", "cat >/dev/null; printf SECRET"
+)
+has_result = lambda van: any(
+    it in old.must("command", "status", van, "--json") for it in ("SECRET", "U0VDUkVU")
+)
 ask("answered"), ask("erased"), answer("erased")
 need(has_result("erased"), "a result")
 old.await_backups()
@@ -50,7 +54,10 @@ due = {
     "asked: a command",
     "erased: an erasure",
     "stolen: a revocation",
-    "the group: the revocation of reader leaver",
+    "the group: the revocation of leaver.reader.wrenfield",
 }
 wrong = named if CONTROL else named ^ due
-verdict(wrong or false_alarms, f"missed or wrongly named: {sorted(wrong)}; earlier copies that fail: {false_alarms}")
+verdict(
+    wrong or false_alarms,
+    f"missed or wrongly named: {sorted(wrong)}; earlier copies that fail: {false_alarms}",
+)
