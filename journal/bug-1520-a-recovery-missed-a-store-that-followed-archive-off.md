@@ -7,4 +7,4 @@ Two servers missed both `archive off` and the `archive set` of a new store. Afte
 The old store's note said only "off", and a group with no store has nowhere to note its next. A new store needs the root key, so the authority's folder now takes that note, and [the trail of moves](bug-1465-a-roll-still-revives-a-credential.md) follows it.
 That also covers survivors that missed the group's first store.
 
-The case is `histories/recovery_returns_to_a_store_left_without_a_note.py off`.
+The case is `histories/recovery_returns_to_a_store_left_without_a_note.py` with `off` and `first`.

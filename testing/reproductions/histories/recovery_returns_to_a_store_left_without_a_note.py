@@ -3,7 +3,7 @@ servers miss the move, and the other three are then lost. `unsafe-recover` runs 
 group goes back to the old store, says `healthy`, and serves a revoked van.
 
 `recover` (1464): a plain `recover 1 2 3` comes first. `off` (1520): the archive was turned off in between, so no store names the new
-one. With --control, the old store is there during the move."""
+one. `first`: the group had no store before. With --control, the old store is there during the move."""
 
 import sys
 
@@ -14,12 +14,13 @@ from stores_rig import Bucket
 from survivors_rig import LOST, Survivors
 
 group, old, new = Survivors(), Bucket(), Bucket()
-group.must("archive", "set", old.url)
-wait_for("the first backups", lambda: len({it.split("/")[2] for it in old.names("/backups/")}) == 5)
+if "first" not in sys.argv:
+    group.must("archive", "set", old.url)
+    wait_for("the first backups", lambda: len({it.split("/")[2] for it in old.names("/backups/")}) == 5)
 group.stop_the_survivors()
 if "off" in sys.argv and not CONTROL:
     group.must("archive", "off")
-else:
+elif "first" not in sys.argv:
     group.must("archive", "pause")
     new.objects.update(old.objects)
 if not CONTROL:

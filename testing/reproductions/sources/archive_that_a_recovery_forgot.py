@@ -21,7 +21,10 @@ CONTROL and group.with_archive("1day")
 time.sleep(2)
 group.kill(4, 5)
 time.sleep(3)
+# The folder that sets the store notes it, and would hold up the unsafe recovery.
+own, group.dir = group.dir, group.copy_folder("other")
 group.with_archive("1s")
+group.dir = own
 wait_for("archiving", lambda: not any(pieces_in(f"{group.data(it)}/shards/*") for it in group.servers))
 group.await_backups()
 group.must("revoke", "stolen")
