@@ -77,7 +77,7 @@ pub fn note_leaving(
     for (region, url) in wanted.into_iter().flat_map(Archive::stores) {
         if present.is_none_or(|it| it.url_in(&region).is_none()) {
             let (at, other) = ((signed.history_rank(), version), url.clone());
-            match UnnotedMoves::add(paths, &super::trail::no_store(&region), Move { at, other }) {
+            match UnnotedMoves::add(paths, &no_store(&region), Move { at, other }) {
                 Ok(()) | Err(authority::Error::Offline(_)) => {}
                 Err(why) => eprintln!("the authority's folder cannot note the new store: {why}"),
             }
@@ -106,6 +106,11 @@ pub fn note_leaving(
         }
     }
     Ok(())
+}
+
+/// Stands for a URL in the folder's notes. A region that has no store has nowhere else to note its next.
+pub(super) fn no_store(region: &Region) -> String {
+    format!("no store in {region}")
 }
 
 pub(super) fn ask_any(

@@ -11,7 +11,7 @@ use directory::{Archive, Region};
 use storage::ownership::Move;
 use wire::ShardId;
 
-use super::ownership::ask_any;
+use super::ownership::{ask_any, no_store};
 use crate::group::Group;
 
 /// Only a thief's notes lead further.
@@ -29,11 +29,6 @@ pub struct Used {
     pub url: String,
     /// The shards that have backups there, or why it cannot be asked.
     pub backed_up: Result<Vec<ShardId>, String>,
-}
-
-/// Stands for a URL in the folder's notes. A region that has no store has nowhere else to note its next.
-pub fn no_store(region: &Region) -> String {
-    format!("no store in {region}")
 }
 
 impl Trail {
