@@ -1,6 +1,6 @@
 # Bug 590: fresh reports wait in some floods
 
-Status: open only for links that have just narrowed, or on which large reads come from many servers. Three causes are fixed, and the fourth has a patch. Found by the storms. It costs time only.
+Status: open only for a link that narrows in the midst of heavy reading. Four causes are fixed. Found by the storms. It costs time only.
 
 Two storms in five end with a flood of backlogs, on links that have three to seven times what they need. Fresh reports may wait 2 s more than twice their longest wait before it.
 Of the 160 such seeds from 40 to 439, two missed that: seed 206 by 2.66 s against 2.39, and seed 221 by 3.51 s against 2.69.
@@ -14,7 +14,7 @@ The limit has not been changed, and both seeds now pass. One of twelve floods th
 Each peer's flow of pages began with 32 kB of credit, which holds a link of 1 Mbit/s for 260 ms. Its first receipt came behind that burst and those of other flows, so it took them for distance, and its credit then *grew*.
 Once the queue passed 300 ms, requests timed out and leaders were replaced, which added traffic.
 
-Now a flow begins with 4 kB, and its parts may be as short as 1 kB. A flow that wakes after a second divides its credit by the number of active flows, if it is new or last met a queue. On a wide link it meets none, and keeps its credit.
+Now a flow begins with 4 kB, and its parts may be as short as 1 kB. Until the fourth cause was fixed, a flow that woke after a second also divided its credit by the number of active flows, if it was new or had last met a queue.
 
 In the simulated case, twice as many pages of 50 kB as there are servers are asked for at once, three times. These are the worst waits of fresh reports, over two or three seeds.
 
@@ -44,7 +44,7 @@ A round trip to another site that begins after a burst, and meets no queue, now 
 
 Links that narrowed met flows that still had the credit of wide ones, as in storm 361 at `1383acf2`. Each flow could also always have one part out, so enough readers filled any link.
 
-With [this patch](bug-590-one-limit-for-all-pages.patch), which is yet to be applied, all pages for other sites share one more limit, and take it oldest first. It begins at 16 kB, aims at 80 ms of lag, and is forgotten after a second without use.
+All pages for other sites now share one more limit (`server/src/rpc/uplink.rs`), and take it oldest first. It begins at 16 kB, aims at 80 ms of lag, and is forgotten after a second without use.
 Unlike the second credit above, it takes each peer's lag from that peer's own distance. And any receipt frees all that was sent before it, so a slow peer holds up no other.
 
 These are the worst waits with 20 servers and 1 Mbit/s a site, on four or eight seeds.
@@ -67,11 +67,11 @@ Without the last row, too few of a burst of reads were answered. With four or si
 
 **The costs.** An occasional page of 50 kB on wide links takes 81 ms, against 60 with the limit turned off. Of a burst of 120, 30 to 48 are answered, against 31 to 60. None of this was timed on real servers.
 
-`known_issue_590_nor_do_they_wait_if_the_links_have_only_just_narrowed`, in `simulation/tests/flow.rs`, shows the bug.
+`nor_do_they_wait_if_the_links_have_only_just_narrowed`, in `simulation/tests/flow.rs`, shows the bug.
 
-## What the patch leaves
+## What is left
 
 If a link narrows while pages are flowing fast, what they may send in one round trip is in its queue before any receipt can say so. With 80 pages a second and a fall to 1 Mbit/s, reports waited 2.3 to 4.4 s, against 2.2 to 3.8 before.
-A sender cannot take those bytes back, and a limit that was always small enough would keep wide links idle.
+A sender cannot take those bytes back, and a limit that was always small enough would keep wide links idle. `known_issue_590_nor_if_they_narrow_in_the_midst_of_heavy_reading` shows it.
 
 In 2 runs of 32, one burst of reads made reports wait 1.7 s. We did not trace those. [Bug 1280](bug-1280-a-rare-burst-ejects-a-neighbour.md) shows that pages are not the only bursts.

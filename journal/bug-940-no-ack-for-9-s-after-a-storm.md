@@ -1,6 +1,6 @@
 # Bug 940: no ack came for 9 s after a storm had calmed
 
-Status: open, for 3 s of the wait. Found by storm 605559, at b816d14c.
+Status: fixed, as far as the wait was needless. Found by storm 605559, at b816d14c.
 
 The storm calmed at 103.85 s, and the first ack came at 112.9 s. One vehicle then finished 15.75 s after the calm, where 15 s are allowed.
 
@@ -15,7 +15,6 @@ Server 3 may give the file up only once three peers have said that they can do w
 | 107.1 s | Sleeping for 3 s, as between any two tries |
 | 110.3 s | Starting without the file, and then in the elections |
 
-That sleep was needless, since twice as long had passed since it began to ask. With [this patch](bug-940-ask-again-at-once.patch), a server whose asking has taken a whole interval asks again at once. The rule for giving up a file is as it was.
-The patch makes the test pass, and is yet to be applied.
+That sleep was needless, since twice as long had passed since it began to ask. A server whose asking has taken a whole interval now asks again at once. The rule for giving up a file is as it was.
 
-`known_issue_940_a_server_that_could_not_ask_for_leave_to_give_up_a_file_soon_asks_again`, in `simulation/tests/damage.rs`, shows it.
+`a_server_that_could_not_ask_for_leave_to_give_up_a_file_soon_asks_again`, in `simulation/tests/damage.rs`, shows it.

@@ -625,8 +625,7 @@ fn a_file_that_stays_unreadable_is_kept_for_as_long_as_its_logs_lack_three_other
 /// Bug 940. After a blackout every log waits for this server. It asks its peers in turn, and each that it cannot reach
 /// costs a timeout, so its verdict may be stale by the time that it has one.
 #[test]
-#[should_panic(expected = "it is out, after a cut")]
-fn known_issue_940_a_server_that_could_not_ask_for_leave_to_give_up_a_file_soon_asks_again() {
+fn a_server_that_could_not_ask_for_leave_to_give_up_a_file_soon_asks_again() {
     for cut_for in (20..30).map(|it| it * SECOND) {
         let (mut world, victim) = with_history(11);
         let servers = world.servers();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use directory::{ServerId, SiteId};
 use server::Start;
-use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+use wrenfield_simulation::{Fault, OnDisk, Shape, SlowNet, World};
 
 const SITES: u16 = 5;
 /// Each reports once a second.
@@ -140,7 +140,7 @@ fn no_backlog_keeps_another_out_of_a_slow_path() {
     }
 }
 
-/// Their spread passes for lag, so credit falls below a packet, though the path is idle.
+/// Their spread passes for lag, so credit falls to a packet or two, though the path is idle.
 #[test]
 #[should_panic(expected = "on syncs that vary")]
 fn known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick() {
@@ -190,7 +190,8 @@ fn read_one_at_a_time(world: &mut World) {
     assert_eq!(world.take_queries().answered, 40);
 }
 
-fn read_all_at_once(world: &mut World) {
+/// More than `one_in` so many must be answered.
+fn read_all_at_once(world: &mut World, one_in: u64) {
     let (began, session) = (world.now(), world.session_of(0));
     for _ in 0..3 {
         (0..2 * world.servers().len()).for_each(|_| world.query(session, Start::From(0)));
@@ -203,7 +204,7 @@ fn read_all_at_once(world: &mut World) {
     // So that what is left of bug 590 grows no worse.
     assert!(worst(&waits) <= seconds(6), "{waits:?}");
     assert!(worst(&waits) <= 2 * FRESH_WAIT, "reports waited {waits:?}");
-    assert!(2 * queries.answered > queries.refused + queries.timed_out);
+    assert!((one_in - 1) * queries.answered > queries.refused + queries.timed_out);
 }
 
 /// Bug 590.
@@ -212,22 +213,59 @@ fn fresh_reports_hardly_wait_for_large_reads_from_every_server_at_once() {
     let mut world = with_a_large_page(2);
     narrow_every_site(&mut world, 125_000);
     world.run_for(seconds(3));
-    read_all_at_once(&mut world);
+    read_all_at_once(&mut world, 3);
 
     let mut world = with_a_large_page(4);
     narrow_every_site(&mut world, 250_000);
     read_one_at_a_time(&mut world);
-    read_all_at_once(&mut world);
+    read_all_at_once(&mut world, 3);
 }
 
-/// Every flow still has the credit of the wide link.
+/// Bug 590. Every flow still has the credit of the wide link.
 #[test]
-#[should_panic(expected = "reports waited")]
-fn known_issue_590_nor_do_they_wait_if_the_links_have_only_just_narrowed() {
+fn nor_do_they_wait_if_the_links_have_only_just_narrowed() {
     let mut world = with_a_large_page(4);
     read_one_at_a_time(&mut world);
     narrow_every_site(&mut world, 125_000);
-    read_all_at_once(&mut world);
+    // A fifth cross no link, and these links have room for under two pages a second.
+    read_all_at_once(&mut world, 4);
+}
+
+/// What the wide link took in a round trip is in the queue before any receipt can tell of it.
+#[test]
+#[should_panic(expected = "reports waited")]
+fn known_issue_590_nor_if_they_narrow_in_the_midst_of_heavy_reading() {
+    let mut world = with_a_large_page(4);
+    for _ in 0..6 {
+        (0..40).for_each(|_| world.query(world.session_of(0), Start::From(0)));
+        world.run_for(Duration::from_millis(500));
+    }
+    world.take_queries();
+    narrow_every_site(&mut world, 125_000);
+    read_all_at_once(&mut world, 4);
+}
+
+#[test]
+fn large_reads_do_not_take_a_longer_route_for_a_full_link() {
+    let mut world = with_a_large_page(2);
+    read_one_at_a_time(&mut world);
+    let further = SlowNet {
+        delay: Duration::from_millis(75),
+        ..SlowNet::default()
+    };
+    for id in world.servers() {
+        world.inflict(Fault::SlowNet(id, further));
+    }
+
+    let [_, later] = [(); 2].map(|()| {
+        for _ in 0..100 {
+            world.query(world.session_of(0), Start::From(0));
+            world.run_for(Duration::from_millis(200));
+        }
+        world.take_queries()
+    });
+
+    assert!(later.answered >= 90, "{later:?}");
 }
 
 #[test]

@@ -121,11 +121,6 @@ impl Credit {
         Self { limit, ..self }
     }
 
-    /// For a flow that must now share what it had to itself.
-    pub fn divide_by(&mut self, flows: usize) {
-        self.limit = self.limit.div_ceil(flows);
-    }
-
     /// How many bytes may be on their way, when it is not resting.
     pub fn limit(&self) -> usize {
         self.limit

@@ -60,7 +60,8 @@ impl Outage {
             let is_damaged =
                 (failed.iter()).any(|it| it.shared.is_log_damaged.load(Ordering::Relaxed));
             drop(failed);
-            let mut is_prompt = is_damaged || data_dir.failed_reads().is_halfway();
+            let is_overdue = mem::take(&mut data_dir.failed_reads().was_slow_to_ask);
+            let mut is_prompt = is_damaged || is_overdue || data_dir.failed_reads().is_halfway();
             loop {
                 thread::sleep(match mem::take(&mut is_prompt) {
                     true => PROMPT_RETRY,
@@ -69,8 +70,11 @@ impl Outage {
                 if gives_up.load(Ordering::Relaxed) {
                     return;
                 } else if data_dir.has_room() {
+                    let asked_at = Instant::now();
                     let leave = what_to_give_up(&data_dir, founding, &dial_in);
-                    data_dir.failed_reads().leave = leave;
+                    let mut reads = data_dir.failed_reads();
+                    reads.leave = leave;
+                    reads.was_slow_to_ask = asked_at.elapsed() >= RETRY_INTERVAL;
                     return;
                 }
                 match delete_expired(&data_dir, &dial_in) {

@@ -3,6 +3,7 @@
 //! Only its sender knows a page's size before it is on the link, so that is where it waits. It goes in parts, each as
 //! long as the credit that is left, and its reader is told meanwhile that it is coming. A page that has been begun is
 //! finished. One that cannot be begun in time becomes a refusal, and while pages wait, no more like them are made.
+//! Pages for other sites also wait for room on the [`Uplink`], and take it in the order in which they came.
 //!
 //! The receipt for a part is the answer to a [`Message::WhatTime`] that follows it, since every release echoes those.
 //! See `journal/reads-on-credit.md`.
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use directory::{GroupVersion, LogId, ServerId};
 use types::{BULK_LAG, Credit};
 
-use super::frame::FORMATS;
+use super::{frame::FORMATS, uplink::Uplink};
 use crate::{
     Answer, Found, HistoryRead, QueryKind, ReadMessage, ReadReply, Refusal, Report, VehiclePage,
     context::Context,
@@ -43,8 +44,9 @@ const LEAST_PART_BYTES: usize = 1 << 10;
 const BYTES_AN_ITEM: usize = 24;
 /// While a page has waited this long, reads that would make another of its kind are refused.
 const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
-/// By now, a flow's credit says nothing of how many others share the link.
-const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// However full the uplink is, so many pages may be begun with a least part. Otherwise all that were waiting would be
+/// refused together, and the link would then idle.
+const BEGUN_AT_ONCE: usize = 3;
 /// A page may wait this long at its holder and again at its leader, and still reach its reader in time.
 const MAX_WAIT: Duration = HistoryRead::MAX_TIME_LEFT.checked_div(3).unwrap();
 /// For all peers. More pages are refused.
@@ -60,6 +62,7 @@ pub(crate) struct Pages {
     /// Whether every peer can read parts, as of the last turn.
     may_split: bool,
     flows: BTreeMap<ServerId, Flow>,
+    uplink: Uplink,
     /// The flows that have anything to send, or await a receipt.
     active: BTreeSet<ServerId>,
     /// Those whose answers are waiting here, or are on their way.
@@ -76,10 +79,10 @@ struct Flow {
     waiting: VecDeque<Waiting>,
     begun: Option<Begun>,
     unreceipted: VecDeque<Sent>,
-    /// When it was last active.
-    active_at: Option<Duration>,
-    /// It has met no queue since it was last idle, so its credit is less than the link could take.
-    has_room: bool,
+    /// Its peer is in another site.
+    is_far: bool,
+    /// The least round trip. The credit's base will not do, since a rest may take others' pages for distance.
+    distance: Duration,
 }
 
 struct Waiting {
@@ -92,6 +95,8 @@ struct Waiting {
 
 struct Begun {
     number: u64,
+    /// When the page came.
+    since: Duration,
     encoded: Bytes,
     sent: usize,
     call: Option<Call>,
@@ -102,6 +107,8 @@ struct Sent {
     receipt: u64,
     at: Duration,
     bytes: usize,
+    /// See [`Uplink::spend`]. `None` within a site.
+    mark: Option<u64>,
     finished: Vec<Call>,
 }
 
@@ -111,6 +118,7 @@ impl Pages {
             me,
             may_split: false,
             flows: BTreeMap::new(),
+            uplink: Uplink::default(),
             active: BTreeSet::new(),
             calls: BTreeSet::new(),
             waiting_bytes: 0,
@@ -137,8 +145,8 @@ impl Pages {
             credit: Credit::new(BULK_LAG, STEP_BYTES)
                 .doubling()
                 .beginning_with(SMALL_BYTES),
-            active_at: None,
-            has_room: false,
+            is_far: true,
+            distance: Duration::MAX,
             waiting: VecDeque::new(),
             begun: None,
             unreceipted: VecDeque::new(),
@@ -197,13 +205,24 @@ impl Pages {
         self.may_split = cx.directory().group_version() >= GroupVersion::V2;
         self.arriving
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
-        let active = self.active.len();
-        for to in std::mem::take(&mut self.active) {
+        let site_of = |id| cx.layout().members.get(&id).map(|it| it.site);
+        let mut in_turn = Vec::from_iter(std::mem::take(&mut self.active));
+        in_turn.sort_by_key(|to| self.flows[to].waiting_since().unwrap_or(now));
+        let mut begun = (in_turn.iter().map(|to| &self.flows[to]))
+            .filter(|it| it.is_far && it.is_under_way())
+            .count();
+        for to in in_turn {
             let mut flow = self.flows.remove(&to).expect("it is active");
-            flow.be_one_of(active, now);
+            flow.is_far = site_of(to) != site_of(self.me);
             let is_backed_up =
                 (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
-            let sent = self.send_for(&mut flow, cx, &mut |message| send(to, message));
+            let may_begin = flow.is_far && !flow.is_under_way() && begun < BEGUN_AT_ONCE;
+            let on_uplink = match flow.is_far {
+                true => (self.uplink.left(now)).max(usize::from(may_begin && self.may_split)),
+                false => usize::MAX,
+            };
+            let sent = self.send_for(&mut flow, on_uplink, cx, &mut |message| send(to, message));
+            begun += usize::from(may_begin && sent > 0);
             // A reader that keeps up fills no link, and must not be an excuse for a slow server.
             if is_backed_up {
                 load.bulk_bytes += sent as u64;
@@ -219,7 +238,13 @@ impl Pages {
         }
     }
 
-    fn send_for(&mut self, flow: &mut Flow, cx: &Context, send: &mut impl FnMut(Message)) -> usize {
+    fn send_for(
+        &mut self,
+        flow: &mut Flow,
+        on_uplink: usize,
+        cx: &Context,
+        send: &mut impl FnMut(Message),
+    ) -> usize {
         let now = cx.now;
         while let Some(late) = flow.waiting.pop_front_if(|it| it.has_waited(MAX_WAIT, now)) {
             in_place_of(&late.message, StandIn::Refusal).map(&mut *send);
@@ -229,8 +254,9 @@ impl Pages {
             flow.credit.align(stamp.since_1970(), now);
         }
         let (mut bytes, mut finished) = (0, Vec::new());
-        while let left @ 1.. = flow.credit.left(now) {
-            let room = left.max(flow.credit.limit().clamp(LEAST_PART_BYTES, SMALL_BYTES));
+        while let left @ 1.. = flow.credit.left(now).min(on_uplink.saturating_sub(bytes)) {
+            let limit = flow.credit.limit().min(on_uplink - bytes);
+            let room = left.max(limit.clamp(LEAST_PART_BYTES, SMALL_BYTES));
             let spent = if let Some(begun) = &mut flow.begun {
                 let part = begun.next_part(room);
                 let spent = part.bytes.len();
@@ -250,6 +276,7 @@ impl Pages {
                     let version = cx.directory().group_version();
                     flow.begun = Some(Begun {
                         number: self.next_serial(),
+                        since: page.since.unwrap_or(now),
                         encoded: encoding::to_versioned_from(version, FORMATS, &page.message),
                         sent: 0,
                         call,
@@ -273,7 +300,12 @@ impl Pages {
         }
         // A receipt covers all that went before it, so one that was lost is made good by asking for another.
         let last_asked = flow.unreceipted.back().map(|it| it.at);
-        if bytes > 0 || last_asked.is_some_and(|at| now >= at + BACKED_UP_AFTER) {
+        // A flow that waits only for the uplink asks too, in case those that have filled that are never answered.
+        let is_due = last_asked.map_or(
+            flow.waiting_since().is_some() && self.uplink.is_stalled(now),
+            |at| now >= at + BACKED_UP_AFTER,
+        );
+        if bytes > 0 || is_due {
             let receipt = self.next_serial();
             send(Message::WhatTime {
                 run: receipt,
@@ -283,6 +315,7 @@ impl Pages {
                 receipt,
                 at: now,
                 bytes,
+                mark: flow.is_far.then(|| self.uplink.spend(bytes)),
                 finished,
             });
         }
@@ -317,7 +350,9 @@ impl Pages {
         let Ok(place) = (flow.unreceipted).binary_search_by_key(&receipt, |it| it.receipt) else {
             return;
         };
-        let sent_at = flow.unreceipted[place].at;
+        let Sent {
+            at: sent_at, mark, ..
+        } = flow.unreceipted[place];
         for sent in flow.unreceipted.drain(..=place) {
             flow.credit.refund(sent.bytes);
             sent.finished
@@ -325,7 +360,13 @@ impl Pages {
                 .for_each(|it| _ = self.calls.remove(it));
         }
         flow.credit.on_answer(sent_at, Duration::ZERO, now);
-        flow.has_room &= flow.credit.lag_since(sent_at) <= Some(BULK_LAG / 2);
+        if let Some(mark) = mark {
+            flow.distance = flow.distance.min(now - sent_at);
+            (self.uplink).on_receipt(mark, now - sent_at - flow.distance, now);
+        }
+        if self.uplink.doubts_distances() {
+            (self.flows.values_mut()).for_each(|it| it.distance = Duration::MAX);
+        }
     }
 
     /// Returns the page that `part` completes. One that has lost a part is dropped, and its reader asks again.
@@ -347,11 +388,15 @@ impl Pages {
 }
 
 impl Flow {
-    /// Each flow may have filled the link when it was alone, and all may wake at once. So one that wakes takes only a share.
-    fn be_one_of(&mut self, active: usize, now: Duration) {
-        let was_idle = (self.active_at.replace(now)).is_none_or(|at| now >= at + IDLE_AFTER);
-        if was_idle && !std::mem::replace(&mut self.has_room, true) {
-            self.credit.divide_by(active);
+    fn is_under_way(&self) -> bool {
+        self.begun.is_some() || self.unreceipted.iter().any(|it| it.bytes > 0)
+    }
+
+    /// When the page came that it is to send next.
+    fn waiting_since(&self) -> Option<Duration> {
+        match &self.begun {
+            Some(begun) => Some(begun.since),
+            None => self.waiting.front()?.since,
         }
     }
 }
@@ -473,6 +518,7 @@ mod tests {
             let call = CallId { read: 1, number };
             let mut begun = Begun {
                 number,
+                since: Duration::ZERO,
                 encoded: encoding::to_versioned(
                     FORMATS,
                     &Message::Read(ReadMessage::Reply { call, reply }),

@@ -36,6 +36,8 @@ pub struct FailedReads {
     since: Option<Instant>,
     /// For the next try alone.
     pub leave: GiveUp,
+    /// Peers timed out for so long that it is already time to ask them again.
+    pub was_slow_to_ask: bool,
     /// What the last try had leave to give up.
     taken: GiveUp,
 }
