@@ -43,6 +43,13 @@ impl<'a> Upload<'a> {
         }
     }
 
+    /// If S3 comes to keep parts of it, this writes the object `note`, for [`Store::abort_noted_upload`].
+    #[must_use]
+    pub fn noted_in(mut self, note: String) -> Self {
+        self.note = Some(note);
+        self
+    }
+
     /// Begins it at once, and in such a way that anybody can keep it from ever being finished. On S3 that is by
     /// [`Store::abort_noted_upload`], for which this writes the object `note`. In a folder it is by
     /// [`Store::delete_unfinished_uploads`].

@@ -27,7 +27,7 @@ use super::{
 use crate::shared::Shared;
 
 /// Such a receipt holds the id under which S3 keeps the parts of an upload that is unfinished.
-pub(super) const PARTS_SUFFIX: &str = ".parts.receipt";
+pub(crate) const PARTS_SUFFIX: &str = ".parts.receipt";
 const CLOSED: &str = ".closed";
 
 /// Within one history it never falls, though an unsafe recovery may forget erasures.
@@ -111,7 +111,12 @@ pub(super) fn close(
     Ok(true)
 }
 
-fn abort(store: &Store, folder: &str, is_suspect: impl Fn(Object) -> bool) -> Result<(), Error> {
+/// Destroys the unfinished uploads in a shard's `folder`.
+pub(crate) fn abort(
+    store: &Store,
+    folder: &str,
+    is_suspect: impl Fn(Object) -> bool,
+) -> Result<(), Error> {
     for found in store.list(folder)? {
         if let Some(object) = begun_by(&found.name).filter(|it| is_suspect(*it)) {
             let note = format!("{folder}/{}", found.name);

@@ -8,7 +8,7 @@ mod check;
 pub mod copies;
 mod earlier_backups;
 mod earlier_versions;
-mod fence;
+pub(crate) mod fence;
 pub(crate) mod footprints;
 pub mod indexes;
 mod inspect;

@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     DataDir, Failure,
-    archive::{copies, footprints, vouchers},
+    archive::{copies, fence, footprints, vouchers},
     backups,
     disk::{
         checkpoint_files::{CHECKPOINT, CheckpointFiles},
@@ -158,7 +158,8 @@ pub fn check_is_whole(store: &Store, to: u64, salvage: &Salvage) -> Result<(), E
     }
 }
 
-/// Deletes what an earlier run, with other sources, wrote for the group `to`. No purge would look at those objects.
+/// Deletes what an earlier run, with other sources, wrote or began to write for the group `to`. No purge would look at
+/// those objects.
 pub fn delete_unused(
     store: &Store,
     to: u64,
@@ -174,11 +175,15 @@ pub fn delete_unused(
         let manifest = salvage
             .and_then(|it| it.backup.manifest())
             .unwrap_or_default();
-        for object in store
-            .names(&folder)?
-            .iter()
-            .filter_map(|it| Object::from_name(it))
-        {
+        let names = store.names(&folder)?;
+        // As from a snapshot of this whole machine, which no lock keeps out. It comes after the listing, however long that took.
+        if has_run(store, to)? {
+            return Err(Error::Invalid(format!(
+                "another run of this restore has founded group {to:016x} meanwhile, so use that one"
+            )));
+        }
+        fence::abort(store, &folder, |_| true)?;
+        for object in names.iter().filter_map(|it| Object::from_name(it)) {
             // The new group makes a listed object again from what a lost purge left of it.
             let listed = manifest
                 .segment_of(object.id.segment.last)

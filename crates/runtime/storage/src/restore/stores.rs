@@ -8,6 +8,7 @@ use server::restore::Salvage;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{COPY_PAUSES_MS, new_upload};
+use crate::archive::fence::PARTS_SUFFIX;
 
 /// Those of one shard.
 pub struct Stores<'a> {
@@ -89,7 +90,9 @@ impl Stores<'_> {
     }
 
     pub(super) fn upload(&self, path: &str, bytes: &[u8]) -> Result<(), Error> {
-        self.own.put(path, bytes)?;
+        let mut upload = (self.own.upload(path)).noted_in(format!("{path}{PARTS_SUFFIX}"));
+        upload.write(bytes)?;
+        upload.finish()?;
         if self.own.checksum(path, drop)? != xxh3_64(bytes) {
             self.own.delete(path)?;
             return Err(Error::Unavailable(format!("it garbled {path}")));

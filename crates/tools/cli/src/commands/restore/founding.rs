@@ -22,11 +22,9 @@ use super::{
     misfit, now,
     running::check_has_stopped,
     survey::{Survey, describe_damage, old_group},
+    unfinished::Unfinished,
 };
 use crate::text;
-
-/// Holds the new group's id until that is founded, so that a second run finds the objects that the first has copied.
-const UNFINISHED_FILE: &str = "restoring";
 
 pub(super) fn run(
     args: &Restore,
@@ -35,7 +33,7 @@ pub(super) fn run(
     paths: &Paths,
 ) -> anyhow::Result<()> {
     // That file is written first, so with it whatever else is there is an earlier run's.
-    let is_unfinished = paths.dir().join(UNFINISHED_FILE).exists();
+    let is_unfinished = Unfinished::file(paths).exists();
     let is_free = match Authority::open(paths.dir()).and_then(|it| it.bootstrap()) {
         Err(authority::Error::NoGroup(_)) => is_unfinished || !paths.authority().exists(),
         bootstrap => is_unfinished && matches!(bootstrap, Ok(Bootstrap::NotBegun)),
@@ -50,7 +48,7 @@ pub(super) fn run(
     let (record, stores) = (survey.record.clone(), survey.stores.clone());
     let old_id = record.id;
     let check_none_is_elsewhere = || {
-        let ids = (old_id, unfinished_group_id(paths));
+        let ids = (old_id, Unfinished::read(paths).map(|it| it.group));
         super::later::check_none_is_elsewhere(args, &old, ids, stores.values().copied())
     };
     check_none_is_elsewhere()?;
@@ -143,16 +141,18 @@ pub(super) fn run(
     }
     args.consent.ask(&loss.join("\n"))?;
 
-    draft.founding.group = new_group_id(paths, draft.founding.group)?;
-    let new_id = draft.founding.group;
-    for source in stores.values() {
-        ensure!(
-            storage::backups::latest(&source.store, new_id)?.is_empty(),
-            "{} is an unfinished copy of group {new_id:016x}, which has run since. Nothing was changed. Give --dir a new \
-             directory",
-            paths.dir().display()
-        );
+    if let Some(Unfinished { group, .. }) = Unfinished::read(paths) {
+        for source in stores.values() {
+            ensure!(
+                storage::backups::latest(&source.store, group)?.is_empty(),
+                "{} is an unfinished copy of group {group:016x}, which has run since. Nothing was changed. Give --dir a \
+                 new directory",
+                paths.dir().display()
+            );
+        }
     }
+    let new_id = Unfinished::begin(paths, draft.founding.group)?.group;
+    draft.founding.group = new_id;
     let bases = survey.shards.iter().map(|(id, it)| (*id, it));
     let last_seen = for_each(bases.collect(), |_, it| {
         Ok(storage::restore::last_seen(
@@ -234,7 +234,7 @@ pub(super) fn run(
             );
         }
     }
-    fs::remove_file(paths.dir().join(UNFINISHED_FILE))?;
+    fs::remove_file(Unfinished::file(paths))?;
 
     let dir = if args.in_place { old_dir } else { paths.dir() }.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
@@ -388,22 +388,6 @@ fn table(shards: &BTreeMap<ShardId, RestoredShard>) -> String {
         ["SHARD", "REPORTS UNTIL", "VEHICLES", "VEHICLES AS OF"],
         &rows,
     )
-}
-
-fn unfinished_group_id(paths: &Paths) -> Option<u64> {
-    let id = fs::read_to_string(paths.dir().join(UNFINISHED_FILE));
-    id.ok()?.parse().ok()
-}
-
-fn new_group_id(paths: &Paths, fresh: u64) -> anyhow::Result<u64> {
-    let file = paths.dir().join(UNFINISHED_FILE);
-    if let Some(earlier) = unfinished_group_id(paths) {
-        return Ok(earlier);
-    }
-    fs::create_dir_all(paths.dir())
-        .and_then(|()| fs::write(&file, fresh.to_string()))
-        .with_context(|| format!("cannot write {}", file.display()))?;
-    Ok(fresh)
 }
 
 fn write_servers(

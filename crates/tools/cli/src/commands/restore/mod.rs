@@ -15,6 +15,7 @@ mod stores;
 mod survey;
 mod tags;
 mod taken;
+mod unfinished;
 
 use std::{
     collections::BTreeMap,
@@ -142,6 +143,7 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let _lock = unfinished::Lock::take(paths.dir())?;
         match &self.old_dir {
             Some(old_dir) => self.found(old_dir, paths),
             None => in_place::run(self, paths),
