@@ -126,14 +126,23 @@ impl CursorLog<'_> {
             !is_taken,
             Permanent("another sink has taken over this lane".into())
         );
-        ensure!(
-            !is_empty,
-            Permanent(format!(
-                "{} has no cursors any more, so reports would be delivered a second time; accept the repeats with --begin-again",
-                self.topic
-            ))
-        );
+        ensure!(!is_empty, self.loss());
         Ok(())
+    }
+
+    /// For a lane that has no cursors. It is new only if no record has been deleted from the start of its partition.
+    pub fn ensure_has_lost_nothing(&self, settings: &ClientConfig) -> anyhow::Result<()> {
+        let consumer: BaseConsumer = settings.create()?;
+        let (first, _) = consumer.fetch_watermarks(self.topic, self.partition, TIMEOUT)?;
+        ensure!(first == 0, self.loss());
+        Ok(())
+    }
+
+    fn loss(&self) -> Permanent {
+        Permanent(format!(
+            "{} has no cursors any more, so reports would be delivered a second time; accept the repeats with --begin-again",
+            self.topic
+        ))
     }
 
     /// At the start of the lane's partition.

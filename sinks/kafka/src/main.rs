@@ -18,6 +18,7 @@ mod transactions;
 use std::{
     env, fs,
     io::{self, BufRead, BufReader},
+    mem,
     path::PathBuf,
     time::Duration,
 };
@@ -82,7 +83,9 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
         log.ensure_is_still_with(&sink, &settings)?;
     }
     let mark = transactions.take_over(&sink)?;
-    println!("ready {}", log.read_up_to(mark, &settings)?);
+    let cursors = log.read_up_to(mark, &settings)?;
+    let mut may_be_lost = cursors.is_empty() && !arguments.begin_again;
+    println!("ready {cursors}");
 
     let (mut input, mut line) = (
         BufReader::with_capacity(1 << 16, io::stdin()),
@@ -91,6 +94,10 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
     loop {
         line.clear();
         input.read_line(&mut line)?;
+        // Only now, since a lane with no shard has nothing to repeat.
+        if !line.is_empty() && mem::take(&mut may_be_lost) {
+            log.ensure_has_lost_nothing(&settings)?;
+        }
         // Half a line, from a sink that died as it wrote, could be half of the cursors.
         match line.strip_suffix('\n').and_then(|it| it.split_once(' ')) {
             Some(("commit", cursors)) => transactions.commit(cursors)?,
