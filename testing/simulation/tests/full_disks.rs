@@ -460,3 +460,24 @@ fn it_is_not_safe_to_stop_a_server_beside_two_disks_that_shards_still_hold_to_be
         []
     );
 }
+
+/// Bug 1622.
+#[test]
+fn it_is_not_safe_to_stop_a_server_beside_two_that_have_yet_to_check_in_with_a_new_leader() {
+    let mut world = with_small_disks(1, 5, []);
+    world.is_reporting = false;
+    for id in [4, 5] {
+        leave_free(&mut world, ServerId(id), 3 * RESERVE_BYTES);
+    }
+    run_for(&mut world, seconds(5));
+    let mut status = world.status();
+
+    status.servers.retain(|id, _| id.0 < 4);
+    status.seen_by = ServerId(1);
+
+    let going = [ServerId(3)].into();
+    assert_ne!(
+        health::objections(&status, &going, health::Removal::Stop, 0),
+        []
+    );
+}

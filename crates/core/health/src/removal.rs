@@ -164,7 +164,14 @@ impl Question<'_> {
                 .spreads
                 .iter()
                 .try_for_each(|it| self.of_spread(log, it, census))
-        })
+        })?;
+        // Only a check-in shows a voter's disk, and a new leader of the control group has yet to get those.
+        let is_unseen =
+            |voter: &ServerId| is_sound(*voter, seen, layout) && !servers.contains_key(voter);
+        if log != LogId::Control && halves(seen).flatten().any(is_unseen) {
+            return Err(Objection::Unknown(LogId::Control));
+        }
+        Ok(())
     }
 
     fn of_spread(&self, log: LogId, spread: &Spread, census: &Census) -> Result<(), Objection> {
