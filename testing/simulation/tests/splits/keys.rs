@@ -113,3 +113,42 @@ fn a_name_that_was_blocked_and_then_given_a_key_is_not_revoked_again_by_a_split(
         assert!(!is_revoked(&mut world));
     }
 }
+
+#[test]
+#[should_panic(expected = "it has no nonces")]
+fn known_issue_1621_a_server_that_restarts_gets_nonces_though_only_a_child_has_a_quorum() {
+    let mut world = reporting(1, shape(5, 1));
+    let roots = Vec::from_iter(world.directory().layout.roots());
+    let sites = Vec::from_iter(world.directory().layout.sites.keys().copied());
+    for site in sites {
+        world.inflict(Fault::Add(site));
+        world.run_until_whole(TIMEOUT);
+    }
+    world.split(roots[0]);
+    world.run_until_whole(TIMEOUT);
+    let (servers, children) = (world.servers(), world.children_of(roots[0]).unwrap());
+    let chosen =
+        |mask: u32| Vec::from_iter(servers.iter().copied().filter(|id| mask >> id.0 & 1 == 1));
+    let leaves_only_a_child = |dead: &Vec<ServerId>| {
+        let is_up = |shard: &ShardId| {
+            let holders = world.holders(LogId::Shard(*shard));
+            holders.iter().filter(|it| !dead.contains(it)).count() >= 3
+        };
+        children.iter().any(is_up) && !roots.iter().any(is_up)
+    };
+    let dead = (0..2 << servers.len())
+        .map(chosen)
+        .find(leaves_only_a_child)
+        .unwrap();
+    let survivor = *servers.iter().find(|it| !dead.contains(it)).unwrap();
+
+    dead.into_iter()
+        .for_each(|id| world.inflict(Fault::Kill(id)));
+    world.inflict(Fault::Restart(survivor, OnDisk::Kept));
+    world.run_for(seconds(30));
+
+    assert!(
+        world.health_of(survivor) != Some(server::Health::NoNonces),
+        "it has no nonces"
+    );
+}

@@ -32,7 +32,7 @@ impl Nonces {
         }
     }
 
-    /// Any shard will do, so a server that could acknowledge anything at all can get a range.
+    /// Any root will do, even one that has split.
     pub fn tick(&mut self, left: Option<u32>, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
         // No shard grants anything before there is a time, so until then asking would only delay the next try.
         if is_low(left) && cx.now >= self.next_ask && cx.stamp().is_some() {
