@@ -112,3 +112,25 @@ fn a_command_for_every_shard_gets_all_their_permits_at_once() {
         "{answer:?}"
     );
 }
+
+/// Bug 1620.
+#[test]
+fn a_control_leader_that_is_cut_off_confirms_no_change_though_its_directory_shows_it() {
+    let (mut world, _) = whole();
+    let leader = world.leader_of(LogId::Control).unwrap();
+    let is_confirmed = |world: &mut World| {
+        let answer = world.answer_at(leader, Request::Retain { age_s: None });
+        matches!(answer, Ok(Answer::WaitingFor(logs)) if logs.is_empty())
+    };
+    assert!(is_confirmed(&mut world));
+
+    world.inflict(Fault::Partition {
+        from: vec![leader],
+        to: Vec::from_iter(world.servers().into_iter().filter(|it| *it != leader)),
+        lasts: LATE_BY,
+        one_way: false,
+        stalls: true,
+    });
+
+    assert!(!is_confirmed(&mut world));
+}

@@ -8,6 +8,7 @@ mod draft;
 mod leader;
 mod slow_cap;
 mod splits;
+mod withheld;
 
 use std::{mem, time::Duration};
 
@@ -153,7 +154,7 @@ impl Control {
         &mut self,
         requester: Requester,
         body: RequestBody,
-        replica: &Replica,
+        replica: &mut Replica,
         cx: &Context,
         rpc: &mut Rpc,
     ) -> Result<(), RequestBody> {
@@ -170,6 +171,10 @@ impl Control {
         let RequestBody::Call { id, call, once, .. } = body else {
             return Ok(());
         };
+        let is_for_a_caller = matches!(
+            call,
+            Call::Query(_) | Call::RefuseUnlessAdded { .. } | Call::Change(_)
+        );
         let reply = match call {
             Call::Query(crate::Query::Roots) => Reply::Done,
             Call::CheckIn(status) => {
@@ -233,8 +238,18 @@ impl Control {
             }
             _ => return Ok(()),
         };
-        rpc.reply(LogId::Control, requester, id, reply);
+        if is_for_a_caller && !matches!(reply, Reply::Permit(_)) {
+            leader.withheld.add(requester, id, reply, replica);
+        } else {
+            rpc.reply(LogId::Control, requester, id, reply);
+        }
         Ok(())
+    }
+
+    pub fn on_read_index(&mut self, token: u64, rpc: &mut Rpc) {
+        if let Some(leader) = &mut self.leader {
+            leader.withheld.release(token, rpc);
+        }
     }
 
     pub fn on_planned(&mut self, planned: Planned) {

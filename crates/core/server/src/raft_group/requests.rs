@@ -57,7 +57,7 @@ impl RaftGroup {
                 shard.on_peer_request(requester, body, &mut self.replica, cx, rpc, load)
             }
             StateMachine::Control(control) => {
-                control.on_peer_request(requester, body, &self.replica, cx, rpc)
+                control.on_peer_request(requester, body, &mut self.replica, cx, rpc)
             }
         }
     }
