@@ -359,9 +359,22 @@ impl std::fmt::Display for Gap {
         } = self;
         write!(
             f,
-            "sessions {first_session} to {last_session}, from {} until {} ms since 1970",
-            from.0, until.0
+            "sessions {first_session} to {last_session}, from {} until {}",
+            date(*from),
+            date(*until)
         )
+    }
+}
+
+/// In RFC 3339 to the millisecond, which `--since` takes, unless its year would need five digits.
+fn date(date: WallTime) -> String {
+    const YEAR_10_000: WallTime = WallTime(253_402_300_800_000);
+    match date < YEAR_10_000 {
+        true => {
+            let date = std::time::UNIX_EPOCH + date.since(WallTime(0));
+            humantime::format_rfc3339_millis(date).to_string()
+        }
+        false => format!("{} ms since 1970", date.0),
     }
 }
 
@@ -403,5 +416,22 @@ impl LogStatus {
         behind
             .map(|it| it.server)
             .filter(|server| self.replica.voters.contains(server))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_span_is_given_in_dates() {
+        let gap = Gap {
+            first_session: SessionId(1),
+            last_session: SessionId(2),
+            from: WallTime(1_800_000_000_001),
+            until: WallTime(u64::MAX),
+        };
+        let words = "from 2027-01-15T08:00:00.001Z until 18446744073709551615 ms since 1970";
+        assert!(gap.to_string().ends_with(words), "{gap}");
     }
 }

@@ -125,11 +125,17 @@ impl fmt::Display for Renumbered {
         } else {
             "Either its storage was rolled back, or another device has its credentials; if so, revoke it"
         };
-        write!(
-            f,
-            "the session was renumbered: this vehicle expected report {} to be next, and the group expects {}. {cause}",
-            self.from.next, self.to.next
-        )
+        match (self.from.next, self.to.next) {
+            (ours, theirs) if ours == theirs => write!(
+                f,
+                "the session was renumbered: report {ours} is next, but the group has other reports before it than this \
+                 vehicle sent. {cause}"
+            ),
+            (ours, theirs) => write!(
+                f,
+                "the session was renumbered: this vehicle expected report {ours} to be next, and the group expects {theirs}. {cause}"
+            ),
+        }
     }
 }
 
@@ -142,4 +148,16 @@ pub enum Ignored {
     Unreadable,
     /// It answers nothing that the vehicle is waiting for.
     Unexpected,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renumbering_between_equal_counts_says_what_differs() {
+        let [from, to] = [b"ours", b"else"].map(|it| Position::default().after(it));
+        let said = Renumbered { from, to }.to_string();
+        assert!(said.contains("other reports before it"), "{said}");
+    }
 }
