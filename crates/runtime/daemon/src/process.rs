@@ -160,6 +160,7 @@ impl Process {
             max_open_files: descriptors::limit(),
             log_lines_dropped: host::stderr::dropped_lines(),
             no_restart_proof: self.proofs.trouble(),
+            unrouted: self.vehicles.is_unrouted(),
         }
     }
 

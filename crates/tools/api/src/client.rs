@@ -366,6 +366,12 @@ impl Client {
         self.call(self.request(Method::GET, "health"))
     }
 
+    /// Likewise, but it is an error too if the server's announcer has found that no router has its routes.
+    pub fn health_if_routed(&self) -> Result<Health, Error> {
+        let request = self.request(Method::GET, "health");
+        self.call(request.header(crate::IF_ROUTED_HEADER, "1"))
+    }
+
     /// This server's own replicas. It refuses if it has any sign that the group has run.
     pub fn initial_voters(&self) -> Result<InitialVoters, Error> {
         self.call(self.request(Method::GET, "bootstrap"))
@@ -436,6 +442,12 @@ impl Client {
     ) -> Result<Progress, Error> {
         let request = self.request(Method::POST, "vehicles").query(&query);
         self.call(request.json(vehicles))
+    }
+
+    /// Registers nothing, and is refused with [`Blocked`](crate::Refusal::Blocked) if any was revoked before the group knew it.
+    pub fn check_blocks(&self, vehicles: &[Registration]) -> Result<Progress, Error> {
+        let request = self.request(Method::POST, "vehicles");
+        self.call(request.query(&[("check_blocks", true)]).json(vehicles))
     }
 
     /// Repeats what a restore has lost, for at most [`KeyRecord::MAX_IN_A_CALL`](crate::KeyRecord::MAX_IN_A_CALL) sessions.

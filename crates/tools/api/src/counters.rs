@@ -37,6 +37,9 @@ pub struct HostCounters {
     pub log_lines_dropped: u64,
     /// Why no proof is kept with which it would count at once after a restart.
     pub no_restart_proof: Option<String>,
+    /// `wrenfield announce` cannot reach BIRD, or has seen that every BGP session of some address family is down.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unrouted: bool,
 }
 
 impl HostCounters {

@@ -52,3 +52,6 @@ pub use types::{
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.
 pub const OPENAPI: &str = include_str!("../openapi.yaml");
+
+/// See [`Client::health_if_routed`]. Earlier releases ignore it.
+pub const IF_ROUTED_HEADER: &str = "wrenfield-if-routed";

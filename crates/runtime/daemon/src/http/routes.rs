@@ -26,6 +26,17 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// With room for all the replacements that several shards can have on record.
 const MAX_KEY_RECORDS_BYTES: usize = 32 << 20;
 
+async fn health(Extension(caller): Api, headers: HeaderMap) -> Reply {
+    let seen = caller.call(Call::Look).await?;
+    if headers.contains_key(api::IF_ROUTED_HEADER)
+        && seen.counters.host.is_some_and(|it| it.unrouted)
+    {
+        let why = "no router has this server's routes; see `birdc show protocols` on its machine";
+        return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
+    }
+    Ok(Json(seen.status.health).into_response())
+}
+
 /// A test holds this list to `openapi.yaml`.
 pub fn routes() -> Vec<(&'static str, MethodRouter)> {
     let mut routes = vec![
@@ -111,10 +122,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/replicas",
             get(async |api| look(api, |seen| seen.replicas).await),
         ),
-        (
-            "/v1/health",
-            get(async |api| look(api, |seen| seen.status.health).await),
-        ),
+        ("/v1/health", get(health)),
         (
             "/v1/server",
             get(async |api| look(api, |seen| seen.status).await),

@@ -35,6 +35,7 @@ pub struct Batch {
     pub probes: Vec<SocketAddr>,
     /// The same question from this machine, at an anycast address.
     pub self_probes: Vec<ReturnPath>,
+    pub has_word_of_no_route: bool,
     pub datagrams: usize,
     pub not_from_router: u64,
     pub bad_proxy_header: u64,
@@ -200,6 +201,7 @@ impl Source {
         ) = (0, 0, 0);
         batch.probes.clear();
         batch.self_probes.clear();
+        batch.has_word_of_no_route = false;
         let mut count = udp::BATCH;
         while count == udp::BATCH && batch.datagrams < MAX_DATAGRAMS {
             count = self
@@ -237,6 +239,9 @@ impl Source {
             let to = to.map_or(local, |ip| SocketAddr::new(ip, local.port()));
             if self.probe.is_asked_by(bytes) {
                 batch.self_probes.push(path(from, to, None));
+                return None;
+            } else if self.probe.is_word_of_no_route(bytes) {
+                batch.has_word_of_no_route = true;
                 return None;
             }
             return Some((path(from, to, None), bytes));

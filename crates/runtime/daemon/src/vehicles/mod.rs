@@ -31,6 +31,8 @@ use udp::proxy;
 
 use crate::{Routers, clock, inbox};
 
+/// The announcer repeats its word ten times a second, and a full socket may drop many.
+const NO_ROUTE_LASTS: Duration = Duration::from_secs(3);
 /// The loop works a smaller batch itself: waking a thread costs about 20 µs, and this many datagrams cost 50 times
 /// that. Turns grow longer as the loop fills up, so batches reach this size just when it needs help.
 const WORTH_A_THREAD: usize = 1024;
@@ -49,6 +51,7 @@ pub struct VehicleSocket {
     interval_end: Duration,
     arrivals: usize,
     is_flooded: bool,
+    unrouted_until: Duration,
     counters: SocketCounters,
 }
 
@@ -81,6 +84,7 @@ impl VehicleSocket {
             interval_end: Duration::ZERO,
             arrivals: 0,
             is_flooded: false,
+            unrouted_until: Duration::ZERO,
             socket,
             counters: SocketCounters::default(),
         })
@@ -168,8 +172,15 @@ impl VehicleSocket {
                 self.outbound
                     .push(path.vehicle, Some(path.to.ip()), SelfProbe::answer(healthy));
             }
+            if batch.has_word_of_no_route {
+                self.unrouted_until = clock::now() + NO_ROUTE_LASTS;
+            }
             deliver(&mut batch.opened);
         })
+    }
+
+    pub fn is_unrouted(&self) -> bool {
+        clock::now() < self.unrouted_until
     }
 
     /// Empties `replies`.

@@ -5,6 +5,8 @@
 
 use directory::{Directory, ServerId};
 
+const NO_ROUTE: &[u8] = b"no route";
+
 #[derive(Clone, Copy)]
 pub struct SelfProbe(pub(super) blake3::Hash);
 
@@ -22,6 +24,15 @@ impl SelfProbe {
     /// Hashes are compared in constant time.
     pub(super) fn is_asked_by(&self, datagram: &[u8]) -> bool {
         blake3::Hash::from_slice(datagram).is_ok_and(|it| it == self.0)
+    }
+
+    /// With this the announcer says that the machine's routes reach no router. It gets no answer.
+    pub fn word_of_no_route(&self) -> Vec<u8> {
+        [self.question(), NO_ROUTE].concat()
+    }
+
+    pub(super) fn is_word_of_no_route(&self, datagram: &[u8]) -> bool {
+        (datagram.strip_suffix(NO_ROUTE)).is_some_and(|it| self.is_asked_by(it))
     }
 
     /// It is shorter than the question, and cannot be taken for one.

@@ -1,6 +1,7 @@
 //! BIRD's control socket, which takes the same commands as `birdc`.
 
 use std::{
+    collections::BTreeSet,
     io::{BufRead, BufReader, Write},
     os::unix::net::UnixStream,
     path::Path,
@@ -42,27 +43,51 @@ impl Bird {
             Route::Withdrawn => [("disable", last_resort), ("disable", healthy)],
         };
         for (verb, protocol) in commands {
-            self.0
-                .get_mut()
-                .write_all(format!("{verb} {protocol}\n").as_bytes())
-                .context("BIRD has stopped")?;
-            self.read_reply()
-                .with_context(|| format!("cannot {verb} {protocol}"))?;
+            self.run(&format!("{verb} {protocol}"))?;
         }
         Ok(())
     }
 
-    /// A reply's last line begins with four digits and a space. Codes from 8000 are errors.
-    fn read_reply(&mut self) -> anyhow::Result<()> {
+    /// The families that have BGP sessions, of which none is up. One that has none is routed in some other way.
+    pub fn families_without_a_session(&mut self) -> anyhow::Result<BTreeSet<Family>> {
+        let (mut is_bgp, mut channel) = (false, None);
+        let (mut configured, mut up) = (BTreeSet::new(), BTreeSet::new());
+        for line in self.run("show protocols all")? {
+            match Vec::from_iter(line.split_whitespace())[..] {
+                [_, kind, ..] if !line.starts_with(' ') => is_bgp = kind == "BGP",
+                ["Channel", "ipv4"] if is_bgp => channel = Some(Family::V4),
+                ["Channel", "ipv6"] if is_bgp => channel = Some(Family::V6),
+                ["State:", state] if let Some(family) = channel.take() => {
+                    configured.insert(family);
+                    up.extend((state == "UP").then_some(family));
+                }
+                _ => {}
+            }
+        }
+        Ok(&configured - &up)
+    }
+
+    fn run(&mut self, command: &str) -> anyhow::Result<Vec<String>> {
+        let sent = (self.0.get_mut()).write_all(format!("{command}\n").as_bytes());
+        sent.context("BIRD has stopped")?;
+        self.read_reply()
+            .with_context(|| format!("cannot {command}"))
+    }
+
+    /// The lines before the last, without their codes. The last begins with four digits and a space, and the others with
+    /// four digits and a dash, or with a space alone. Codes from 8000 are errors.
+    fn read_reply(&mut self) -> anyhow::Result<Vec<String>> {
+        let mut lines = Vec::new();
         for line in (&mut self.0).lines() {
             let line = line.context("BIRD does not answer")?;
             let (code, text) = line.split_once(' ').unwrap_or_default();
             match code.parse::<u16>() {
-                Ok(..8000) => return Ok(()),
+                Ok(..8000) => return Ok(lines),
                 Ok(_) => bail!(
                     "BIRD says {text:?}; give it this server's bird.conf, and run `birdc configure`"
                 ),
-                Err(_) => {}
+                Err(_) if code.is_empty() => lines.push(text.into()),
+                Err(_) => lines.push(line.get(5..).unwrap_or_default().into()),
             }
         }
         bail!("BIRD has stopped")

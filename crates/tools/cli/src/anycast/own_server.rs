@@ -101,6 +101,14 @@ impl OwnServer {
         }
     }
 
+    /// Its peers ask it, and do not withdraw their routes in its favour.
+    pub fn tell_of_no_route(&self) {
+        let last_to_answer = self.addresses.iter().max_by_key(|it| it.answered_at);
+        if let Some(socket) = last_to_answer.and_then(|it| it.socket.as_ref()) {
+            socket.send(&self.probe.word_of_no_route()).ok();
+        }
+    }
+
     pub fn fitness(&self) -> Fitness {
         match self.last_answer {
             Some((at, fitness)) if at.elapsed() < ASK_API_AFTER => fitness,

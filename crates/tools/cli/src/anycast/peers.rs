@@ -85,7 +85,7 @@ impl Peers {
                 // Ours is held to the same test as the peer, or a group that is slow all over would withdraw everywhere.
                 let own = own.max(Fitness::by(&health));
                 let asked_at = Instant::now();
-                let theirs = Fitness::of_a_peer(&api.at(address).health(), &health);
+                let theirs = Fitness::of_a_peer(&api.at(address).health_if_routed(), &health);
                 match theirs > own {
                     true => self.lock().sighting = Some((asked_at, theirs)),
                     false => addresses.rotate_left(1),

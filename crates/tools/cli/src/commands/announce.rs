@@ -1,7 +1,7 @@
 //! `announce`: keeps BIRD's routes to the anycast addresses in step with this machine's server.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     thread,
     time::{Duration, Instant},
@@ -70,17 +70,18 @@ impl Announce {
         loop {
             let (fitness, routes) = decide(&mut server, &peers);
             let is_well = routes.values().all(|it| *it == Route::Healthy);
-            let trouble = self
-                .tell(&mut bird, &routes)
-                .err()
-                .map(|it| format!("{it:#}"));
+            let told = self.tell(&mut bird, &routes);
+            if fitness > Fitness::Silent && !told.as_ref().is_ok_and(BTreeSet::is_empty) {
+                server.tell_of_no_route();
+            }
+            let told = told.map_err(|it| format!("{it:#}"));
             let unanswered = Vec::from_iter(server.unanswered(DEAF_AFTER));
-            let state = (fitness, routes, unanswered, trouble);
+            let state = (fitness, routes, unanswered, told);
             if last_logged.as_ref() != Some(&state) {
                 match last_logged.insert(state) {
-                    (.., Some(trouble)) => warn!("{trouble}"),
-                    (server, routes, unanswered, None) => {
-                        info!(?routes, ?server, ?unanswered, "announcing")
+                    (.., Err(trouble)) => warn!("{trouble}"),
+                    (server, routes, unanswered, Ok(no_session)) => {
+                        info!(?routes, ?server, ?unanswered, ?no_session, "announcing")
                     }
                 }
             }
@@ -93,12 +94,13 @@ impl Announce {
         }
     }
 
-    /// Every time, since BIRD forgets what it was told when it restarts or reloads its configuration.
+    /// Every time, since BIRD forgets what it was told when it restarts or reloads its configuration. Returns the
+    /// families whose routes reach no router.
     fn tell(
         &self,
         connection: &mut Option<Bird>,
         routes: &BTreeMap<Family, Route>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<BTreeSet<Family>> {
         let mut bird = match connection.take() {
             Some(bird) => bird,
             None => Bird::connect(&self.bird_socket)?,
@@ -106,8 +108,10 @@ impl Announce {
         for (&family, &route) in routes {
             bird.announce(family, route)?;
         }
+        let mut unrouted = bird.families_without_a_session()?;
+        unrouted.retain(|it| routes.contains_key(it));
         *connection = Some(bird);
-        Ok(())
+        Ok(unrouted)
     }
 }
 
