@@ -1,0 +1,18 @@
+# Bug 1576: two ledgers give out one id, and two vehicles share a history
+
+Status: open. Known from reading, and then shown on real servers.
+
+Two copies of `authority/` each enrol one of two [names with one hash](names-with-one-hash.md), offline and with the same home. Both vehicles report before either is registered. A query of one gives the reports of both.
+The vehicles warn that they were renumbered, and `register` refuses the second, which then stops. With a million vehicles in each ledger under one prefix, the chance of such a pair is about one in 280.
+
+**Cause.** Neither ledger can know of the other, and a certificate has only an id and a key. So the group sees just what it would if one vehicle had been given a new key that it had not been told of.
+
+These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Bind a session to the first key that connects | It does nothing if the other vehicle connects first. After a restore that has lost a vehicle's registration, its replaced tracker could take the session, and `register` could not take it back |
+| Serve only registered vehicles | Vehicles that are in the field unregistered would stop |
+| Put the whole hash in the certificate | It changes the hello, and so every vehicle's firmware. This is the only whole fix |
+
+**Test.** `answers/two_ledgers_give_out_one_id.py`, which is expected to fail.

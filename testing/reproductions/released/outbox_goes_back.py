@@ -1,0 +1,22 @@
+"""Today's `send` leaves three reports in its outbox, and the vehicle goes back to an earlier release: 0.1.0, or the one
+that is given. That must deliver them or refuse the outbox. Today's then runs again."""
+
+import sys
+
+from group import BINARY, Group, is_refused, verdict
+from previous_release import previous
+
+earlier = previous("wrenfield", *sys.argv[1:])
+group = Group([1] * 5, binary=earlier)
+group.must("enroll", "van")
+group.binary = BINARY
+group.found()
+assert group.send("van", [0], via=1, patience=90)
+away = group.run("send", "van", "--to", f"{group.net}.200:9", "--patience", 1, input="1\n2\n3\n")
+assert is_refused(away, "3 reports are still unacknowledged")
+group.binary = earlier
+group.send("van", [], via=1, patience=90)
+group.binary = BINARY
+group.send("van", [4], via=1, patience=90)
+found = group.must("query", "van").split()
+verdict(found != list("01234"), f"the group has {found}")
