@@ -67,6 +67,7 @@ paths:
         if a vehicle of another name has those bits. The name then takes its next choice of id: the first with bit 24, bit 25 or both flipped.
       parameters:
         - { name: dry_run, in: query, description: "Register nothing, and only refuse if any vehicle has one of the names.", schema: { type: boolean } }
+        - { name: check_blocks, in: query, description: "Register nothing, and only refuse, with `Blocked`, if any session was revoked before the group knew its vehicle. It needs a finalised upgrade.", schema: { type: boolean } }
         - { name: over_revoked, in: query, description: "For an admin. Let them have names that revoked sessions have.", schema: { type: boolean } }
       requestBody:
         required: true
@@ -420,6 +421,8 @@ paths:
     get:
       operationId: health
       summary: Whether routes should lead to this server, and if not, why
+      parameters:
+        - { name: Wrenfield-If-Routed, in: header, description: "With any value, the answer is 503 while this server's announcer finds that no router has its routes.", schema: { type: string } }
       responses:
         "200":
           description: >-
@@ -854,7 +857,7 @@ paths:
     put:
       operationId: blockName
       summary: Have the shard of every site that is added from now on revoke this name
-      description: "`wrenfield revoke --unregistered` calls this, and revokes the name's session under each present prefix."
+      description: "`wrenfield revoke --unregistered` calls this, and revokes the name's four choices of session under each present prefix."
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
         - { name: session, in: query, description: The name is given as its session's id., schema: { type: boolean } }

@@ -42,6 +42,7 @@ impl BlockedNames {
         self.0.len()
     }
 
+    /// Each name's first [choice](SessionId::choices) of id.
     pub fn sessions_under(&self, prefix: Prefix) -> impl Iterator<Item = SessionId> {
         // A stolen server may have made the list longer.
         let names = self.0.iter().take(Self::MAX);

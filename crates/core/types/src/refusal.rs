@@ -200,6 +200,12 @@ pub enum Refusal {
         "there has been an unsafe recovery since this command looked at the group; run it again"
     )]
     RecoveredMeanwhile,
+    /// Those of one shard. Another may have more.
+    #[error(
+        "`revoke --unregistered` has blocked {} of these sessions; `wrenfield enroll NAME --replace` ends a block",
+        .0.len()
+    )]
+    Blocked(#[serde(serialize_with = "directory::since_v3::variant")] Vec<SessionId>),
 }
 
 /// Why the store is not known to have a change.

@@ -231,6 +231,8 @@ pub enum Request {
     AtShard(ShardId, Box<crate::ShardRequest>),
     /// Sends commands to vehicles, or acts on those in their mailboxes. It is answered with [`Answer::Mail`].
     Mail(crate::mail::Request),
+    /// Refused with [`Refusal::Blocked`](crate::Refusal::Blocked) if any is revoked, and is no vehicle's yet. It changes nothing.
+    CheckBlocks(Vec<SessionId>),
 }
 
 /// Who may write to a session, as a backup has it.

@@ -6,6 +6,7 @@ mod printing;
 
 mod anycast;
 mod archiving;
+mod blocks;
 mod bridge;
 mod commands;
 mod consent;

@@ -125,8 +125,14 @@ pub fn confirm(
     let mut keys = lost.map_or(Vec::new(), |it| it.keys);
     // Those keys are older than a block that was made while the site was lost, and must not end it.
     let latest = BTreeMap::from_iter(keys.iter().map(|it| (it.session, it.clone())));
-    for session in seen.blocked_names.sessions_under(claim.prefix) {
-        if let Some(record) = latest.get(&session).filter(|it| !it.revoked) {
+    for first in seen.blocked_names.sessions_under(claim.prefix) {
+        let has_its_hash = |it: &&KeyRecord| match &it.name {
+            Some(name) => first.choice_for(name.as_str()) == Some(0),
+            None => it.session == first,
+        };
+        let records = first.choices().into_iter().filter_map(|it| latest.get(&it));
+        for record in records.filter(has_its_hash).filter(|it| !it.revoked) {
+            let session = record.session;
             println!(
                 "session {session} is revoked, since its name has been blocked; `wrenfield enroll --replace` ends that"
             );

@@ -32,6 +32,8 @@ pub(crate) enum RegistrationStep {
     },
     /// To their ancestors, which name the reports from before a split.
     Name(Vec<(SessionId, Name)>),
+    /// To the sessions' own shards. No registration follows.
+    CheckBlocks(#[serde(serialize_with = "directory::since_v3::variant")] Vec<SessionId>),
 }
 
 /// When a leader reserved some sessions.

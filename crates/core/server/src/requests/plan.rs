@@ -158,6 +158,17 @@ fn plan_as_listed(
             };
             Ok((Call::Register(check), logs))
         }
+        Request::CheckBlocks(_) if gossip.directory().group_version() < GroupVersion::V3 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::CheckBlocks(sessions) => {
+            let shards = sessions.iter().filter_map(|it| layout.shard_of(*it));
+            let logs = serving(layout, shards);
+            Ok((
+                Call::Register(RegistrationStep::CheckBlocks(sessions)),
+                logs,
+            ))
+        }
         Request::AtShard(..) if gossip.directory().group_version() < GroupVersion::V2 => {
             Err(Refusal::NotFinalised)
         }

@@ -1,9 +1,6 @@
 //! The calls that find, register, revoke or erase a vehicle, or give it a new key.
 
-use api::{
-    Erase, Identity, PublicDirectory, RegisterQuery, Registration, ReplaceKeyQuery, RevokeQuery,
-    Vehicle,
-};
+use api::{Erase, Identity, PublicDirectory, Registration, ReplaceKeyQuery, RevokeQuery, Vehicle};
 use axum::{
     Json,
     extract::{Path, Query as Parameters},
@@ -32,6 +29,15 @@ pub async fn find(api: Api, Path(name): Path<String>) -> Reply {
     Ok(Json(vehicle).into_response())
 }
 
+/// [`api::RegisterQuery`], or what [`api::Client::check_blocks`] sends.
+#[derive(Default, serde::Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RegisterQuery {
+    dry_run: bool,
+    over_revoked: bool,
+    check_blocks: bool,
+}
+
 pub async fn register(
     api: Api,
     Parameters(query): Parameters<RegisterQuery>,
@@ -53,6 +59,12 @@ pub async fn register(
     }
     if query.over_revoked && (query.dry_run || !api.is_admin()) {
         return invalid("`over_revoked` is only for an admin, and not with `dry_run`".into());
+    } else if query.check_blocks {
+        let sessions = vehicles.iter().map(|it| it.session).collect();
+        return match query.dry_run || query.over_revoked {
+            true => invalid("give `check_blocks` alone".into()),
+            false => ask(api, Request::CheckBlocks(sessions)).await,
+        };
     } else if query.dry_run {
         let named = vehicles.iter().map(|it| Ok((it.session, it.name.parse()?)));
         return match named.collect::<Result<_, api::BadName>>() {

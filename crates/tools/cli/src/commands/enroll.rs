@@ -11,10 +11,10 @@ use api::Registration;
 use authority::{
     Applicant, AtomicFile, Authority, Batch, Delegate, Name, NewKey, Paths, PlanError,
 };
-use directory::{BlockedNames, Layout, LogId, PrefixClaims, SiteId};
+use directory::{Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
-use wire::{Prefix, PublicKey, SessionId};
+use wire::{PublicKey, SessionId};
 
 use super::register::{
     TAKEN_MEANWHILE, check_names_are_free, ensure_none, register_all_that_may_be,
@@ -22,6 +22,7 @@ use super::register::{
 };
 use super::workshop::Workshop;
 use crate::{
+    blocks,
     consent::Consent,
     group::{Target, unknown_vehicle},
     spreadsheet,
@@ -109,13 +110,16 @@ impl Enroll {
             let latest = group.latest_directory()?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             let batch = || delegate.begin_batch(&directory);
+            let mut blocked = Vec::new();
             let check = |vehicles: &[_]| {
                 check_none_is_given_up(&latest.layout, vehicles)?;
-                self.check_no_row_is_blocked(&latest.blocked_names, vehicles)?;
-                check_names_are_free(&mut group, vehicles)
+                check_names_are_free(&mut group, vehicles)?;
+                let at_shards = blocks::at_shards(&mut group, &latest, vehicles)?;
+                blocked = blocked_among(&latest, &at_shards, vehicles);
+                self.check_no_row_is_blocked(&blocked)
             };
             let enrolled = self.enroll(paths, batch, &directory.layout, check)?;
-            let blocked = check_none_is_blocked(&latest.blocked_names, &enrolled);
+            let blocked = check_none_is_blocked(&blocked);
             let refused = register_all_that_may_be(&mut group, enrolled, Default::default())
                 .context(
                     "they cannot report until they are registered; run `wrenfield register`",
@@ -124,7 +128,7 @@ impl Enroll {
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths);
-        let (mut theirs, mut blocked_names) = (authority.layout(), BlockedNames::default());
+        let (mut theirs, mut latest, mut blocked) = (authority.layout(), None, Vec::new());
         // It may be open only to a visitor.
         let mut seen = survey::look(&self.target, paths, &paths.root_key())?;
         let mut never_lost = PrefixClaims::default();
@@ -137,7 +141,7 @@ impl Enroll {
                 unsafe_recoveries: survey.signed(&authority).unsafe_recoveries(),
                 ..survey.latest().layout.clone()
             };
-            blocked_names.merge(&survey.latest().blocked_names);
+            latest = Some(survey.latest().clone());
         } else {
             ensure!(
                 !authority.handshake_key().is_for_servers_only(),
@@ -156,19 +160,29 @@ impl Enroll {
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
             check_none_is_given_up(&theirs, vehicles)?;
-            self.check_no_row_is_blocked(&blocked_names, vehicles)?;
+            let mut at_shards = BTreeSet::new();
+            let mut ask = |group: &mut _| {
+                check_names_are_free(group, vehicles)?;
+                if let Some(latest) = &latest {
+                    at_shards = blocks::at_shards(group, latest, vehicles)?;
+                }
+                anyhow::Ok(())
+            };
             let mut ways = group.iter_mut().chain(&mut seen);
             if let Some(group) =
                 ways.find_map(|it| it.ask(api::Client::health).is_ok().then_some(it))
-                && let Err(error) = check_names_are_free(group, vehicles)
+                && let Err(error) = ask(group)
                 && (has_enrollers || error.is::<api::Refusal>())
             {
                 return Err(error);
             }
-            Ok(())
+            if let Some(latest) = &latest {
+                blocked = blocked_among(latest, &at_shards, vehicles);
+            }
+            self.check_no_row_is_blocked(&blocked)
         };
         let enrolled = self.enroll(paths, || authority.begin_batch_in(&layout), &layout, check)?;
-        let blocked = check_none_is_blocked(&blocked_names, &enrolled);
+        let blocked = check_none_is_blocked(&blocked);
         register_if_reachable(group, enrolled).and(blocked)
     }
 
@@ -196,17 +210,12 @@ impl Enroll {
     }
 
     /// A file is enrolled whole or not at all.
-    fn check_no_row_is_blocked(
-        &self,
-        blocked: &BlockedNames,
-        vehicles: &[Registration],
-    ) -> anyhow::Result<()> {
-        let names = blocked_among(blocked, vehicles);
+    fn check_no_row_is_blocked(&self, names: &[String]) -> anyhow::Result<()> {
         ensure!(
             self.csv.is_none() || names.is_empty(),
             "`revoke --unregistered` has blocked {}. Take those rows out. To end a block, run `wrenfield enroll NAME` \
              and then `wrenfield enroll NAME --replace`",
-            text::list(&names)
+            text::list(names)
         );
         Ok(())
     }
@@ -406,21 +415,24 @@ fn check_none_is_given_up(layout: &Layout, vehicles: &[Registration]) -> anyhow:
 }
 
 /// Such a vehicle is enrolled all the same, since a new key for it is the one way to end a block.
-fn check_none_is_blocked(blocked: &BlockedNames, vehicles: &[Registration]) -> anyhow::Result<()> {
-    let names = blocked_among(blocked, vehicles);
+fn check_none_is_blocked(names: &[String]) -> anyhow::Result<()> {
     ensure!(
         names.is_empty(),
         "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Use another name, or \
          end the block with `wrenfield enroll NAME --replace`, which makes new ones",
-        text::list(&names)
+        text::list(names)
     );
     Ok(())
 }
 
-fn blocked_among<'a>(blocked: &BlockedNames, vehicles: &'a [Registration]) -> Vec<&'a String> {
+fn blocked_among(
+    directory: &api::PublicDirectory,
+    at_shards: &BTreeSet<SessionId>,
+    vehicles: &[Registration],
+) -> Vec<String> {
     let is_blocked =
-        |it: &&Registration| blocked.contains(SessionId::new(Prefix(0), it.session.0).0);
-    Vec::from_iter(vehicles.iter().filter(is_blocked).map(|it| &it.name))
+        |it: &&Registration| blocks::is_listed(directory, it) || at_shards.contains(&it.session);
+    Vec::from_iter(vehicles.iter().filter(is_blocked).map(|it| it.name.clone()))
 }
 
 /// Finds vehicles' home sites. A session is for life, so no vehicle goes to a far shard in silence.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use api::{FreshRekey, Refusal, Registration};
 use authority::{Authority, Name, Paths};
 use directory::{Member, ServerId, Statements};
@@ -12,7 +12,7 @@ use super::register::check_names_are_free;
 use crate::{
     archiving,
     consent::Consent,
-    group::{Group, Target, unknown_vehicle},
+    group::{Group, Target, only_a_hash_says, unknown_vehicle},
     survey::{self, Survey},
     unconfirmed::{REPEAT, Unconfirmed},
 };
@@ -250,11 +250,21 @@ fn ensure_no_other_has_the_hash(
     let session = SessionId::of_name(Prefix(0), name.as_str());
     if paths.ledger().exists() {
         let listed = authority::read_ledger(&paths.ledger())?;
-        let is_other = |it: &&Registration| {
-            it.session.choice_for(name.as_str()) == Some(0) && it.name != name.as_str()
-        };
+        let is_other =
+            |it: &&Registration| it.session.is_named(name.as_str()) && it.name != name.as_str();
         if let Some(other) = listed.iter().find(is_other) {
             return Err(refusal(other.session));
+        }
+    }
+    // A look-up passes over one that is at a later choice of id, and has never been registered.
+    for root in group.latest_directory()?.layout.roots() {
+        let [_, later @ ..] = SessionId::new(root.prefix(), session.0).choices();
+        for session in later {
+            let seen = group.summary_if_known(session)?;
+            ensure!(
+                seen.is_none_or(|it| it.revoked || it.name.is_some()),
+                only_a_hash_says(session, name)
+            );
         }
     }
     // The check covers every prefix, and looks at no key.
@@ -272,15 +282,22 @@ fn ensure_no_other_has_the_hash(
     })
 }
 
-/// A name gives all of a session's id but its prefix.
+/// A name gives all of a session's id but its prefix, and which of its choices it took.
 fn revoke_under_every_prefix(
     group: &mut Group,
     name: &Name,
     changes: &mut Unconfirmed,
 ) -> anyhow::Result<()> {
     for root in group.latest_directory()?.layout.roots() {
-        let session = SessionId::of_name(root.prefix(), name.as_str());
-        changes.revoke(group, session)?;
+        let [first, later @ ..] = SessionId::of_name(root.prefix(), name.as_str()).choices();
+        changes.revoke(group, first)?;
+        for session in later {
+            match group.summary_if_known(session)? {
+                Some(it) if it.revoked || it.name.as_ref().is_some_and(|its| its != name) => {}
+                Some(it) if it.name.is_none() => bail!(only_a_hash_says(session, name)),
+                _ => changes.revoke(group, session)?,
+            }
+        }
     }
     Ok(())
 }

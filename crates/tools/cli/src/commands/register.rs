@@ -6,9 +6,9 @@ use anyhow::{Context, anyhow, bail, ensure};
 use api::{Refusal, RegisterQuery, Registration};
 use authority::{Delegate, Paths};
 use directory::{LayoutError, LogId};
-use wire::{Prefix, SessionId};
 
 use crate::{
+    blocks,
     group::{Group, Target},
     text::{self, count},
 };
@@ -50,6 +50,7 @@ impl Register {
             eprintln!("note: {}", about_a_block(&blocked_before));
         }
         let refused = register_all_that_have_shards(&mut group, vehicles, query)?;
+        let refused = without_the_replaced(&mut group, refused);
         let mut outcome = ensure_none(&refused).with_context(|| {
             format!(
                 "the rest are registered; delete these from {}, unless their site is to be added again",
@@ -69,6 +70,25 @@ impl Register {
     }
 }
 
+/// A list knows nothing of keys that were replaced from another folder, or by a workshop.
+fn without_the_replaced(group: &mut Group, mut refused: Vec<Refused>) -> Vec<Refused> {
+    let replaced = refused.extract_if(.., |(it, why)| {
+        matches!(why, Refusal::SessionTaken(_))
+            && matches!(
+                group.summary_if_known(it.session),
+                Ok(Some(api::Summary { key_replacements: 1.., name: Some(name), .. })) if name.as_str() == it.name
+            )
+    });
+    let replaced = Vec::from_iter(replaced.map(|(it, _)| it.name));
+    if !replaced.is_empty() {
+        eprintln!(
+            "note: these are registered already, and have since been given new keys, so the keys in this list do not work: {}",
+            text::list(&replaced)
+        );
+    }
+    refused
+}
+
 fn about_a_block(names: &[String]) -> String {
     format!(
         "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Unless that was \
@@ -80,10 +100,12 @@ fn about_a_block(names: &[String]) -> String {
 /// Those that are yet to be registered, and those that have been. A block may be meant, so only the first are an error.
 /// But the run that registered the others may have been killed before it could tell of them.
 fn blocked_among(group: &mut Group, vehicles: &[Registration]) -> anyhow::Result<[Vec<String>; 2]> {
-    let (blocked, mut names) = (group.latest_directory()?.blocked_names, [vec![], vec![]]);
+    let (directory, mut names) = (group.latest_directory()?, [vec![], vec![]]);
+    let at_shards = blocks::at_shards(group, &directory, vehicles)?;
     for it in vehicles {
-        // A name stays on the list once a new key has ended its block.
-        if blocked.contains(SessionId::new(Prefix(0), it.session.0).0)
+        if at_shards.contains(&it.session) {
+            names[0].push(it.name.clone());
+        } else if blocks::is_listed(&directory, it)
             && let Some(seen) = group.summary_if_known(it.session)?
             && seen.revoked
             && (seen.name.is_none() || seen.key_replacements == 0)

@@ -19,7 +19,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 pub use self::{
     target::{Target, TargetOrServer, find_server, local_members, own_api_address, router_control},
-    vehicles::{is_given_up, unknown_vehicle},
+    vehicles::{is_given_up, only_a_hash_says, unknown_vehicle},
 };
 use crate::text;
 

@@ -22,8 +22,7 @@ impl Group {
             let summary = self.ask(|server| server.summary(session))?;
             ensure!(
                 summary.is_some_and(|it| it.name.is_some()),
-                "session {session} has never been registered, so only a hash says that it is {word}; \
-                 give its session id instead, or first run `wrenfield register` where it was enrolled"
+                only_a_hash_says(session, word)
             );
         }
         Ok(found)
@@ -89,6 +88,13 @@ impl Group {
             ),
         }
     }
+}
+
+pub fn only_a_hash_says(session: SessionId, word: &Name) -> String {
+    format!(
+        "session {session} has never been registered, so only a hash says that it is {word}; \
+         give its session id instead, or first run `wrenfield register` where it was enrolled"
+    )
 }
 
 pub fn unknown_vehicle(word: &Name) -> String {

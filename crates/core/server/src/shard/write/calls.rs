@@ -173,7 +173,7 @@ impl Leader {
             && is_open(view.state.stage)
         {
             self.blocked_names_seen = names.count();
-            for id in names.sessions_under(prefix) {
+            for id in names.sessions_under(prefix).flat_map(SessionId::choices) {
                 if self.stage.accepts(id) && !self.session(id, view).is_a_vehicles() {
                     self.revoke(id, view);
                 }

@@ -60,6 +60,7 @@ impl Leader {
                 self.commit_reserved(shard, &self.own(vehicles), by_admin, reservation, view)
             }
             RegistrationStep::Name(names) => Ok(self.name_earlier_reports(&names, view)),
+            RegistrationStep::CheckBlocks(sessions) => self.check_blocks(sessions, view),
         };
         reply.unwrap_or_else(|refusal| Reply::Answer(Err(refusal)))
     }
@@ -154,6 +155,19 @@ impl Leader {
         // A leader that had been deposed would know nothing of its successor's vehicles.
         self.command(Command::NoOp, view);
         Ok(Reply::Done)
+    }
+
+    fn check_blocks(
+        &self,
+        mut sessions: Vec<SessionId>,
+        view: &LeaderView<'_>,
+    ) -> Result<Reply, Refusal> {
+        let is_blocked = |it: Session| it.revoked && !it.is_a_vehicles();
+        sessions.retain(|&id| self.stage.accepts(id) && is_blocked(self.session(id, view)));
+        match sessions.is_empty() {
+            true => Ok(Reply::Done),
+            false => Err(Refusal::Blocked(sessions)),
+        }
     }
 
     fn commit_reserved(
