@@ -1,15 +1,26 @@
 # Bug 1344: a report that has been given up is acknowledged
 
-Status: open. Found by a tester of the fix of bug 873.
+Status: fixed, on group version 3. Found by a tester of the fix of bug 873.
 
 A van missed the ack of a saved report, and was parked. The store lost that object, and the operator gave it up with `unsafe-recover --history`. The group then proved to the van that the report was saved, and the van erased the only copy.
-Reads of that report are refused, as for any that is given up.
 
-**Cause.** A restore changes the running hash of each session that may have lost a report. Giving up history does not.
+**Cause.** A restore changes the running hash of each session that may have lost a report. Giving up history did not. The same held for the parts that go with abandoned servers, for a split parent's, and for gateways.
 
-| Option, none of which was built | Its cost |
+**Fix.** An open shard's log notes which positions of each part are lost, and when it learnt so. A closed shard tells its children, and `unsafe-recover --history` waits for that.
+A session is *in doubt* if it last reported between the start of the loss and that note. Its packets are answered Superseded, and its welcome has a spoilt hash, so the vehicle sends its own position.
+If it holds no report that may be lost, the session keeps its hash. Otherwise a new record spoils the hash for good, and the vehicle sends what it holds under new numbers. Its next saved report ends the doubt, so sessions need no new field.
+
+| Other option | Why not |
 |---|---|
-| Change the hash of every such session, as a restore does | The group is running, so each active vehicle of that third would send its unacknowledged reports again under new numbers. They would be saved twice |
-| Change it only if the session's last report is in the lost part | It needs a new kind of record and a test for each packet, and misses a van that also holds a later, sound report |
+| Change the hash of every such session, as a restore does | The group is running, so each active vehicle of that third would save its unacknowledged reports twice, and raise an alarm |
+| Change it only if the session's last report is in the lost part | It misses a van that also holds a later, sound report |
+| Spoil only the acks | A vehicle may erase by a welcome's position |
+| End the shard's tickets | It costs all three thirds a handshake, and 16 steps for each entry that gives something up |
+| Read the held reports back before each such ack | Acks would wait for the store, and for other shards |
 
-**Test.** The open case `sources/held_report_that_was_given_up.py`.
+**Cost.** One more handshake for each vehicle in doubt. A held report is known to be sound only if it is later than the loss, and either in the memtable or the session's last. Any other is saved twice, as after a restore, and so is one that is salvaged later.
+Firmware of 0.1.0 gives no position, and nor does a gateway that only asks, so those are always renumbered.
+
+Earlier releases cannot apply the new record. So a loss from before an upgrade is noted when that is finalised.
+
+**Tests.** The simulation's `held_reports.rs`, and `sources/held_report_that_was_given_up.py`.

@@ -1,5 +1,5 @@
 """Bug 1344. A van misses the ack of a report, and so keeps it. The store loses that object, and the operator gives it up with
-`unsafe-recover --history`. The group then proves to the van that the report is saved, and the van erases the only copy.
+`unsafe-recover --history`. The group must not prove to the van that the report is saved, or the van erases the only copy.
 
 With --restore the group is also restored before the van returns. With --control the store loses nothing."""
 

@@ -23,6 +23,7 @@ mod full_disks;
 mod given_up;
 mod growth;
 mod healing;
+mod held_reports;
 mod history;
 mod hung_disks;
 mod large_groups;

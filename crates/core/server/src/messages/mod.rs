@@ -29,7 +29,7 @@ pub(crate) use self::split::{PageRequest, SessionPage, SplitProgress};
 pub(crate) use self::verdict::{Forwarded, Mail, Packet, Uncommitted, Verdict};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
-    shard::state::KeyStep,
+    shard::state::{KeyStep, lost_parts::LostParts},
     time::{Reading, Stamp, TimeAnswer},
 };
 
@@ -113,6 +113,13 @@ pub(crate) enum Message {
     WasRestored(#[serde(serialize_with = "directory::since_v3::variant")] u64),
     /// An answer to `TryStore`: the sender has been running ever since the shard's last entry.
     StayedAwake(#[serde(serialize_with = "directory::since_v3::variant")] ShardId),
+    /// The answer to [`Call::NoteLostParts`], once that is done.
+    NotedLostParts {
+        #[serde(serialize_with = "directory::since_v3::variant")]
+        parent: ShardId,
+        child: ShardId,
+        lost: LostParts,
+    },
 }
 
 /// A directory, as its difference from an earlier one.
@@ -352,6 +359,12 @@ pub(crate) enum Call {
     Mail(#[serde(serialize_with = "since_v2::variant")] types::mail::Request),
     /// To every shard that has history.
     ConfirmCredentials(#[serde(serialize_with = "since_v2::variant")] CredentialList),
+    /// From a closed shard to its child. The parent has no report from `reports_end` on.
+    NoteLostParts {
+        #[serde(serialize_with = "directory::since_v3::variant")]
+        lost: LostParts,
+        reports_end: keys::GroupTime,
+    },
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which

@@ -100,7 +100,7 @@ impl Shard {
             jobs.is_empty(),
             "giving history up is only a change to the manifest"
         );
-        is_done
+        is_done && self.are_losses_noted(cx)
     }
 
     /// A peer's checkpoint is about to take the place of our log.

@@ -195,6 +195,10 @@ impl Shard {
                 self.confirm_backup(&awaited, (requester, id, done), replica, cx, rpc);
                 return Ok(());
             }
+            Call::NoteLostParts { lost, reports_end } => {
+                self.on_parents_losses(requester.origin.server, (lost, reports_end), cx, rpc);
+                return Ok(());
+            }
             Call::Ping => {
                 rpc.reply(log, requester, id, Reply::Done);
                 return Ok(());

@@ -175,8 +175,12 @@ fn what_applies<'a>(mut record: Record<'a>, sessions: &Sessions) -> Option<Recor
                 | Command::EndTickets { .. }
                 | Command::Retire { .. }
                 | Command::RaiseAlarm(..)
+                | Command::NoteLostParts(_)
         ),
-        Record::Open { .. } | Record::Register { .. } | Record::Name { .. } => true,
+        Record::Open { .. }
+        | Record::Register { .. }
+        | Record::Name { .. }
+        | Record::SpoilHash { .. } => true,
         // The restore takes endings from every source, whether or not it keeps that one's reports.
         Record::Revoke { .. } | Record::ReplaceKey { .. } | Record::Import { .. } => false,
     };

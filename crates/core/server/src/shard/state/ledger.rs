@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
+    lost_parts::LostParts,
     retirement::Retirement,
     stage::Handover,
     workshops::{WorkshopChange, Workshops},
@@ -73,6 +74,11 @@ pub(crate) struct Ledger {
     pub version: GroupVersion,
     #[serde(with = "since_v2")]
     pub workshops: Arc<Workshops>,
+    #[serde(with = "directory::since_v3")]
+    pub lost_parts: LostParts,
+    /// The time of the entry that last added to those. A leader's ledger does not keep it up.
+    #[serde(with = "directory::since_v3")]
+    pub lost_parts_noted_at: GroupTime,
 }
 
 /// The copy of the disks that a log went on from. A rehearsal that is restored again is still on the same one.
@@ -193,6 +199,8 @@ pub(crate) enum Command {
     LoseDates(
         #[serde(serialize_with = "directory::since_v3::variant")] std::ops::Range<keys::WallTime>,
     ),
+    /// Adds to [`Ledger::lost_parts`].
+    NoteLostParts(#[serde(serialize_with = "directory::since_v3::variant")] LostParts),
 }
 
 impl Ledger {
@@ -220,6 +228,8 @@ impl Ledger {
             endings_repeated: _,
             backed_up_since: _,
             version: _,
+            lost_parts: _,
+            lost_parts_noted_at: _,
         } = self;
         workshops
     }
@@ -307,6 +317,8 @@ impl Ledger {
             expire_before: parent.expire_before,
             copy,
             version: self.version.max(parent.version),
+            lost_parts: parent.lost_parts.clone(),
+            lost_parts_noted_at: parent.lost_parts_noted_at,
             ..std::mem::take(self)
         };
         if later.is_some() {
@@ -338,6 +350,7 @@ impl Ledger {
                 self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
                 self.retirement = None;
             }
+            Command::NoteLostParts(ref lost) => self.lost_parts = self.lost_parts.with(lost),
             Command::BackedUpSince(cure) => self.backed_up_since = cure,
             Command::Upgrade(version) => self.version = self.version.max(version),
             Command::EnterEra(era) => self.era = era,

@@ -19,6 +19,7 @@ pub mod index;
 mod layers;
 pub mod ledger;
 mod losses;
+pub mod lost_parts;
 pub mod mail;
 pub(crate) mod mail_erasure;
 pub mod mail_marks;
@@ -205,6 +206,7 @@ impl State {
                 Command::Upgrade(version) if self.ledger.version < V3 && version >= V3 => {
                     Arc::make_mut(&mut self.manifest).purge_the_store_again()
                 }
+                Command::NoteLostParts(_) => self.ledger.lost_parts_noted_at = self.time,
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.backups += 1,
                 Command::Manifest(change) => {
@@ -269,6 +271,12 @@ impl State {
             self.timeline.join(old.id.flushes());
         }
         segment
+    }
+
+    /// Those of a segment's reports.
+    fn positions_of(&self, segment: SegmentId) -> Range<GroupTime> {
+        let start = self.timeline.start_of(segment.first);
+        start.max(self.inherited_until)..self.timeline.end_of(segment.last)
     }
 
     /// The end of the last report that it or any ancestor has accepted.

@@ -20,11 +20,12 @@ use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
 use super::{
-    Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown,
+    Checkpoint, SessionSnapshot, Stage, State, Unknown,
     endings::{Owed, Witness},
     entry::{Draft, Record, Records},
     mail::Change,
     mail_erasure::MailBound,
+    session::spoilt,
     session_snapshot,
 };
 use crate::Flush;
@@ -338,13 +339,14 @@ impl Restored {
     pub fn refilled_with(mut self, segments: &[Segment], lacks: &[(SegmentId, Lack)]) -> Self {
         for &(id, lack) in lacks {
             self.newly_lost
-                .push((Piece::of(lack.session).into(), self.positions_of(id)));
+                .push((Piece::of(lack.session).into(), self.state.positions_of(id)));
             Arc::make_mut(&mut self.state.manifest).apply(ManifestChange::LoseReports(id, lack));
         }
         for segment in segments {
             let listed = self.state.manifest.segment_of(segment.id.last);
             let lost = segment.lost - listed.map_or(Pieces::NONE, |it| it.lost);
-            self.newly_lost.push((lost, self.positions_of(segment.id)));
+            self.newly_lost
+                .push((lost, self.state.positions_of(segment.id)));
             Arc::make_mut(&mut self.state.manifest).refill(*segment);
         }
         self
@@ -353,19 +355,10 @@ impl Restored {
     #[must_use]
     pub fn lacking<'a>(mut self, objects: impl Iterator<Item = &'a Object>) -> Self {
         for Object { id, .. } in objects {
-            let positions = self.positions_of(id.segment);
+            let positions = self.state.positions_of(id.segment);
             self.newly_lost.push((id.piece.into(), positions));
         }
         self
-    }
-
-    fn positions_of(&self, segment: SegmentId) -> Range<GroupTime> {
-        let State {
-            timeline,
-            inherited_until,
-            ..
-        } = &self.state;
-        timeline.start_of(segment.first).max(*inherited_until)..timeline.end_of(segment.last)
     }
 
     /// Whether this, as shard `id`, goes on from `parent` and not from a fork of that.
@@ -423,7 +416,7 @@ impl Restored {
                     .filter(|(parts, _)| parts.contains(Piece::of(id)))
                     .any(|(_, it)| it.start <= session.heard_by())
             {
-                session.position.hash = { session.position }.after(b"lost in a restore").hash;
+                session.position = spoilt(session.position);
                 session_snapshot::encode(
                     id,
                     &session,
@@ -517,11 +510,11 @@ impl Restored {
         // Some of them follow from the ledger.
         state.unknown = state.lost_spans().collect();
         // With no era, its first leader ends every ticket and takes up the new group's series.
-        let expire_before = state.ledger.expire_before;
-        let workshops = state.ledger.workshops;
-        state.ledger = Ledger::default();
-        state.ledger.workshops = workshops;
-        (state.ledger.expire_before, state.ledger.log_number) = (expire_before, log_number);
+        let old = std::mem::take(&mut state.ledger);
+        state.ledger.workshops = old.workshops;
+        state.ledger.lost_parts = old.lost_parts;
+        state.ledger.lost_parts_noted_at = old.lost_parts_noted_at;
+        (state.ledger.expire_before, state.ledger.log_number) = (old.expire_before, log_number);
         if let Some(children) = children {
             // Only an import that is under way looks at the id.
             let close_id = 0;

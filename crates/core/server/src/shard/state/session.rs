@@ -64,13 +64,24 @@ impl PackedGeneration {
     }
 }
 
+/// What a spoilt hash has taken in after the session's last report.
+pub(super) const SPOILER: &[u8] = b"lost in a restore";
+
+/// The same count, with a hash that no vehicle's reports lead to. So the vehicle erases none, and sends them under new numbers.
+pub(crate) fn spoilt(position: Position) -> Position {
+    Position {
+        hash: position.after(SPOILER).hash,
+        ..position
+    }
+}
+
 impl Session {
     /// Whether a peer's count of its reports could be true. A leader would overflow as it counted on from one near the end.
     pub fn has_room_to_count(&self) -> bool {
         self.position.next < super::MAX_COUNT
     }
 
-    /// Leaves it to the caller to carry the hash on over any reports.
+    /// Leaves it to the caller to carry the hash on over any reports, and to spoil it.
     #[inline]
     pub fn apply_but_for_the_hash(&mut self, record: &Record<'_>, time: GroupTime) {
         self.apply(record, time, |before, reports| Position {
@@ -88,6 +99,9 @@ impl Session {
                 .filter(|judged| judged.next == before.next + reports.count() as u64)
                 .unwrap_or_else(|| reports.fold(before, Position::after))
         });
+        if let Record::SpoilHash { .. } = record {
+            self.position = spoilt(self.position);
+        }
     }
 
     /// # Panics
@@ -129,6 +143,7 @@ impl Session {
             Record::Import { fields, .. } => *self = decode_fields(fields),
             // Names are kept apart, so that a session fits in a cache line.
             Record::Name { .. } => {}
+            Record::SpoilHash { .. } => {}
             Record::Command(_) => unreachable!("a command is about no session"),
         }
     }

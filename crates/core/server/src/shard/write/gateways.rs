@@ -76,6 +76,8 @@ impl Leader {
         {
             // No gateway has written since it was given the vehicle, so those reports may be a tracker's that only look alike.
             return PartOutcome::Conflict(session.position);
+        } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id) {
+            return PartOutcome::NOT_NOW;
         } else if writer > last_writer {
             let (generation, supports) = (session.generation.get().successor(writer), 0);
             session.open(generation, supports);
@@ -87,6 +89,9 @@ impl Leader {
             self.change(id, session);
         }
 
+        if self.is_in_doubt(id, &session, view) {
+            self.settle_doubt(id, &mut session, part.expected, view);
+        }
         let position = session.position;
         let new = match unsaved(part, position) {
             Ok([]) => return PartOutcome::Saved(position, 0),

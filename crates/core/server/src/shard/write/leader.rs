@@ -23,6 +23,7 @@ use super::{
     backup_requests::BackupRequests,
     changes::Changes,
     commit::Withheld,
+    doubts::Doubts,
     epochs::{Epochs, Grace},
     mail::Postbag,
     meter::Meter,
@@ -62,6 +63,7 @@ pub(crate) struct Leader {
     /// Likewise, for the sessions that are about to change.
     pub(super) changes: Changes,
     pub(super) grace: Grace,
+    pub(super) doubts: Doubts,
     reorder: Reorder,
     pub(super) reservations: Reservations,
     pub refusals: Refusals,
@@ -110,6 +112,7 @@ impl Leader {
             mail: Postbag::new(state),
             changes: Changes::new(),
             grace: Grace::default(),
+            doubts: Doubts::default(),
             reorder: Reorder::default(),
             reservations: Reservations::default(),
             refusals: Refusals::default(),
@@ -317,19 +320,18 @@ impl Leader {
         }
     }
 
-    /// A hello only reads, so a replayed one changes nothing.
+    /// A hello only reads, so a replayed one changes no session.
     fn judge_hello(
-        &self,
+        &mut self,
         id: SessionId,
         public_key: Fingerprint,
         by_root: bool,
         view: &LeaderView<'_>,
     ) -> Verdict<Uncommitted> {
-        let Session {
+        let session @ Session {
             revoked,
             public_key: registered,
             generation,
-            position,
             ..
         } = self.session(id, view);
         if revoked || registered.is_some_and(|registered| registered != public_key) {
@@ -343,7 +345,7 @@ impl Leader {
         self.meter.wait_for_ticket(id, view.now).map_or(
             Verdict::Known {
                 generation: generation.get(),
-                position,
+                position: self.position_to_welcome(id, &session, view),
             },
             Verdict::over_quota,
         )
@@ -401,6 +403,12 @@ impl Leader {
             return Verdict::over_quota(wait);
         }
 
+        if self.is_in_doubt(id, &session, view) {
+            if !is_opening || !self.may_settle_on_opening(id) {
+                return Verdict::Superseded;
+            }
+            self.settle_doubt(id, &mut session, acknowledged.copied(), view);
+        }
         if is_opening {
             if let Some(&acknowledged) = acknowledged {
                 self.raise_alarm_if_behind(id, &session, acknowledged, view);

@@ -9,6 +9,7 @@ pub(super) mod backup_requests;
 mod calls;
 mod changes;
 mod commit;
+mod doubts;
 pub mod epochs;
 mod gateways;
 mod key_changes;
