@@ -307,6 +307,9 @@ pub struct Span {
     /// Some later history has been given up. The search stops there, so if the run is empty, `first` may be too high.
     #[serde(default, with = "directory::since_v3::hint")]
     pub precedes_loss: bool,
+    /// No shard has given up a report of the run, and the reader need be told of none that has gone.
+    #[serde(default, with = "directory::since_v3::hint")]
+    pub is_whole: bool,
 }
 
 /// Consecutive reports of one session.

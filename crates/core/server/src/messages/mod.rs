@@ -390,6 +390,9 @@ pub(crate) struct Seek {
     pub session: SessionId,
     pub from: keys::GroupTime,
     pub until: keys::GroupTime,
+    /// Set if the descendants that it has come through have lost nothing of the span. They count reports before this position.
+    #[serde(default, with = "directory::since_v3::hint")]
+    pub whole_from: Option<keys::GroupTime>,
 }
 
 /// An operator's change to the directory.

@@ -8,7 +8,11 @@ use api::{GroupTime, Start, WallTime};
 use server::{Page, Query, Refusal, Report, Request, Span};
 use wire::SessionId;
 
-use super::{caller::Caller, failure::Failure, queries::ask};
+use super::{
+    caller::Caller,
+    failure::Failure,
+    queries::{ask, try_ask},
+};
 
 pub struct DatedRun {
     pub span: Span,
@@ -42,12 +46,14 @@ impl DatedRun {
         }
         // A run whose reports may have gone is not empty, since the caller must be told so.
         let is_empty = |it: Page| it.kept_from.is_none() && it.reports.is_empty();
-        while runs.len() > 1 && is_empty(first_of(caller, session, runs[runs.len() - 1]).await?) {
+        while runs.len() > 1
+            && is_empty(first_of(caller, session, &dates, runs[runs.len() - 1]).await?)
+        {
             runs.pop_back();
         }
         let mut gone = None;
         while runs.len() > 1
-            && let page = first_of(caller, session, runs[0]).await?
+            && let page = first_of(caller, session, &dates, runs[0]).await?
             && page.reports.is_empty()
         {
             let kept_from = page.kept_from.filter(|it| *it > from);
@@ -65,6 +71,40 @@ impl DatedRun {
             last_coming: last.from,
             gone,
         })
+    }
+
+    /// Only the first report beyond the run shows where that ends. If it has been given up, this gives an empty last page.
+    pub async fn read(&self, caller: &Caller, query: Query, waits: usize) -> Result<Page, Failure> {
+        match (try_ask(caller, query, waits).await?, query) {
+            (
+                Err(Refusal::Lost { .. }),
+                Query::Reports {
+                    start: Start::From(end),
+                    ..
+                },
+            ) if self.ends_before(end, caller).await? => {
+                let empty = ask(caller, report_from(self.session, u64::MAX), waits).await?;
+                Ok(Page { end, ..empty })
+            }
+            (page, _) => Ok(page?),
+        }
+    }
+
+    /// For a report that has been given up, and so lies in some lost part. The refusal's dates may be those of another.
+    async fn ends_before(&self, lost: u64, caller: &Caller) -> Result<bool, Failure> {
+        let mut after = self.span.from.max(GroupTime(1));
+        if let Some(last) = lost.checked_sub(1)
+            && let Ok(Page { reports, .. }) =
+                try_ask(caller, report_from(self.session, last), 0).await?
+            && let Some(last) = reports.first().filter(|it| it.seq == last)
+        {
+            after = after.max(GroupTime(last.position.0 + 1));
+        }
+        if after < self.last_coming || after >= self.span.until {
+            return Ok(after >= self.span.until);
+        }
+        let rest = next_run(caller, self.session, &self.dates, after).await?;
+        Ok(rest.is_whole && rest.until >= self.span.until)
     }
 
     /// Leaves in `page` only what belongs to the run, and ends it there.
@@ -139,8 +179,22 @@ async fn next_run(
 }
 
 /// A page with the first report of `run` that is kept, if there is one.
-async fn first_of(caller: &Caller, session: SessionId, run: Span) -> Result<Page, Failure> {
-    let mut page: Page = ask(caller, report_from(session, run.first), 0).await?;
+async fn first_of(
+    caller: &Caller,
+    session: SessionId,
+    dates: &Range<WallTime>,
+    run: Span,
+) -> Result<Page, Failure> {
+    let alone = DatedRun {
+        span: run,
+        session,
+        dates: dates.clone(),
+        last_coming: run.from,
+        gone: None,
+    };
+    let mut page = alone
+        .read(caller, report_from(session, run.first), 0)
+        .await?;
     page.reports
         .retain(|it| (run.from..run.until).contains(&it.position));
     Ok(page)

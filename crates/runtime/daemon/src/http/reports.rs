@@ -137,7 +137,10 @@ impl Pages {
             start,
             limit,
         };
-        let mut page: server::Page = ask(&self.caller, query, waits).await?;
+        let mut page = match &self.run {
+            Some(run) => run.read(&self.caller, query, waits).await?,
+            None => ask(&self.caller, query, waits).await?,
+        };
         if let Some(run) = &mut self.run {
             run.trim(&mut page, &self.caller).await?;
         }

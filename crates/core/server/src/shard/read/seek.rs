@@ -32,6 +32,7 @@ pub(super) fn seek(
         session: id,
         from,
         until,
+        ..
     }: Seek,
     index: &Index,
     feed: &Feed,
@@ -108,10 +109,11 @@ fn erased_since(id: SessionId, from: GroupTime, state: &State) -> Option<u64> {
 /// `first` is the first report that was found. A purge leaves no trace of what came before it, so if that is the first
 /// that is kept, the reader is sent back to be told of the erasure.
 pub(super) fn span(
-    Seek {
+    seek @ Seek {
         session,
         from,
         until,
+        ..
     }: Seek,
     first: u64,
     state: &State,
@@ -124,7 +126,27 @@ pub(super) fn span(
         until,
         follows_loss: state.loss_before(state.calendar.date_of(from)),
         precedes_loss: next_loss(session, state.timeline.flush_at(from), state) != u64::MAX,
+        // A search from the very start ends at once, without asking any ancestor.
+        is_whole: has_lost_none(seek, state)
+            && !follows_erased
+            && from >= state.timeline.starts.max(GroupTime(1)),
     }
+}
+
+pub(super) fn for_the_parent(seek: Seek, state: &State) -> Seek {
+    let whole_from = has_lost_none(seek, state).then_some(state.inherited_until);
+    Seek { whole_from, ..seek }
+}
+
+/// Whether the span is clear of all that this shard and its descendants have given up, and of any lost end of its log.
+fn has_lost_none(seek: Seek, state: &State) -> bool {
+    let (timeline, from) = (&state.timeline, seek.from.max(state.inherited_until));
+    let lost_from = match next_loss(seek.session, timeline.flush_at(from), state) {
+        u64::MAX => seek.until,
+        flush => timeline.start_of(flush).max(from),
+    };
+    let has_its_end = |counted: GroupTime| state.reports_end().max(from) >= counted.min(seek.until);
+    lost_from >= seek.until && seek.whole_from.is_some_and(has_its_end)
 }
 
 /// The first of `seqs` that is not early, or their end.

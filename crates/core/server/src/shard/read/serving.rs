@@ -86,6 +86,7 @@ impl Reads {
                 after,
             } => {
                 let run = feed.state.calendar.next_run(since..until, after);
+                let run = run.map(|it| it.start.max(after)..it.end);
                 if run.is_none() && after > GroupTime(0) {
                     let none = Span {
                         first: 0,
@@ -93,6 +94,7 @@ impl Reads {
                         until: after,
                         follows_loss: None,
                         precedes_loss: false,
+                        is_whole: true,
                     };
                     return self.answer(read, Ok(Answer::Span(none)), rpc);
                 }
@@ -115,6 +117,7 @@ impl Reads {
                         session,
                         from,
                         until,
+                        whole_from: Some(GroupTime(0)),
                     },
                     index,
                     feed,
@@ -217,7 +220,7 @@ impl Reads {
                 self.answer(read, Ok(Answer::Span(span)), rpc)
             }
             Sought::InParent(parent) => {
-                let onward = Onward::Seek(seek);
+                let onward = Onward::Seek(seek::for_the_parent(seek, feed.state));
                 self.reply(read, Reply::Onward { parent, onward }, rpc)
             }
             Sought::OnDisk {
