@@ -1,6 +1,6 @@
 # Bug 865: a restore dropped a log after a gap
 
-Status: fixed for reports. [Bug 1444](bug-1444-a-restore-drops-commands-after-a-gap.md) is the same for commands. Found by a tester of restores. Revoked vans were served, and reports that every log had were lost.
+Status: fixed. [Bug 1444](bug-1444-a-restore-drops-commands-after-a-gap.md) was the same for commands. Found by a tester of restores. Revoked vans were served, and reports that every log had were lost.
 
 **Cause.** A running server flushed after its `shards/` was copied, and before its `log/` was. That log began after its checkpoint ended, and gave no entries. At first it was not even called damage.
 
@@ -14,8 +14,8 @@ Status: fixed for reports. [Bug 1444](bug-1444-a-restore-drops-commands-after-a-
 | Are of a child that has no checkpoint | It makes the child from its parent first |
 | Are of a child that no directory lists | It gives them to the parent, and forgets the split. Their dates count as lost, since a sibling's log may begin later |
 
-Only records of sessions are applied after a gap. A command such as "this segment is durable" names flushes that the state has never counted.
-A session whose ticket shows a new key is revoked, since the key on record may be a thief's. `VEHICLES AS OF` gives the start of the gap, in which a revocation may be.
+Only changes to sessions and mailboxes are applied after a gap. A command such as "this segment is durable" names flushes that the state has never counted.
+A session whose ticket shows a key from the gap is revoked, since the key on record may be a thief's. `VEHICLES AS OF` gives the start of the gap, in which a revocation may be.
 
 The reports in the gap itself are in no file that was copied, so the guide still asks for `log/` first.
 

@@ -1,17 +1,22 @@
-"""Running servers are copied, shards/ before log/, across a flush. After that flush a van gives a result, another command is queued, a
-third van gets a new key, and a report comes. Every copied log has all of those. --control: the flush comes before the copy."""
+"""Running servers are copied, shards/ before log/, across a flush. After that flush a van gives two results, another command is queued,
+and a second van gets a new key. Every copied log has all of those, and the restore must keep them. A third van's key is replaced in the
+gap, so its old key must not work again.
+
+--quiet: no report comes after the flush. --control: the flush comes before the copy."""
 
 import base64
 import json
 import shutil
-import time
+import sys
 
 from group import need, noise, verdict
-from sources_rig import CONTROL, Group, say
+from sources_rig import CONTROL, Group, is_acknowledged, say, tracker
+
+QUIET = "--quiet" in sys.argv
 
 
-def receive(g, van, how="cat"):
-    return g.run("receive", van, "--to", g.addresses(min(g.servers))[0], "--exec", how, "--patience", 60)
+def receive(g, van):
+    g.must("receive", van, "--to", g.addresses(min(g.servers))[0], "--exec", "cat", "--patience", 120)
 
 
 def box(g, van):
@@ -21,38 +26,48 @@ def box(g, van):
     ]
 
 
+def send(g, payload):
+    g.must("command", "send", "van", "--key", payload, "--payload", payload)
+
+
 g = Group([1] * 5).found()
 g.must("credential", "issue", "sender", "dispatch")
-for it in "van", "mended":
+for it in "van", "mended", "stolen":
     g.enroll(it)
-need(g.report("van", noise(20, 100)), "acks")
-g.must("command", "send", "van", "--key", "1", "--payload", "unlock")
+thief = tracker(g, "stolen")
+need(g.report("van", noise(20, 100), patience=120), "acks")
+send(g, "before the gap")
+g.must("compact")
+need(g.report("van", ["in the gap"], patience=120), "acks")
+send(g, "in the gap")
+g.must("enroll", "stolen", "--replace")
 CONTROL and g.must("compact")
-time.sleep(2)
 copies = {it: f"{g.root}/copy{it}" for it in g.servers}
-for s, copy in copies.items():
-    shutil.copytree(g.data(s), copy, ignore=shutil.ignore_patterns("log", "*.partial"))
+with g.paused():
+    for server, copy in copies.items():
+        shutil.copytree(g.data(server), copy, ignore=shutil.ignore_patterns("log", "*.partial"))
 CONTROL or g.must("compact")
-time.sleep(2)
-receive(g, "van").check_returncode()
-g.must("command", "send", "van", "--key", "2", "--payload", "lock")
+receive(g, "van")
+send(g, "after the gap")
+g.must("revoke", "mended")
 g.must("enroll", "mended", "--replace")
-need(g.report("mended", ["new-key"]), "acks")
-g.enroll("late")
-need(g.report("late", ["late"]), "acks")
-need(g.report("van", ["after-the-gap"]), "acks")
-before = box(g, "van")
-time.sleep(2)
+for it in () if QUIET else ("mended", "stolen", "van"):
+    need(g.report(it, ["after the gap"], patience=120), "acks")
 g.stop()
-for s, copy in copies.items():
-    shutil.copytree(f"{g.data(s)}/log", f"{copy}/log")
-g.must_restore("--revoked", "/dev/null", disks=list(copies.values()))
-need("after-the-gap" in g.query("van", "--skip-lost")[0], "the later report")
-say(g, "vehicles")
-for it in "late", "mended":
-    print(it, g.report(it, ["more"], patience=10), g.query(it, "--skip-lost"))
-after = box(g, "van")
+for server, copy in copies.items():
+    shutil.copytree(f"{g.data(server)}/log", f"{copy}/log")
+
+done = g.must_restore("--revoked", "/dev/null", disks=list(copies.values()))
+print("the restore met a gap:", "after a gap" in done.stderr + done.stdout)
+faults = []
+if (after := box(g, "van")) != [("done", "before the gap"), ("done", "in the gap"), ("held", "")]:
+    faults.append(f"the mailbox is {after}")
 say(g, "command", "release", "--held")
-print(receive(g, "van"))
-say(g, "command", "status", "van")
-verdict(after != [("done", "unlock"), ("held", "")], f"the mailbox was {before}, and is {after}")
+receive(g, "van")
+if box(g, "van")[-1:] != [("done", "after the gap")]:
+    faults.append("the last command is never done")
+if not is_acknowledged(g, tracker(g, "mended"), patience=120):
+    faults.append("a key that every log has is refused")
+if not QUIET and is_acknowledged(g, thief):
+    faults.append("a key that was replaced in the gap works again")
+verdict(faults, "; ".join(faults) or "the restore has kept the commands, the results and the new key")

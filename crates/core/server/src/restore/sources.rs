@@ -135,9 +135,9 @@ fn merge_one(
             .filter(|it| it.stage != Stage::Importing)?;
         parting(earlier, &state).filter(|at| *at <= earlier.time)
     };
-    let mut end = last;
+    let (mut end, mut taken) = (last, BTreeSet::new());
     let (later, gaps): (Vec<_>, Vec<_>) = (tails.iter().filter(|it| forked_at(it).is_none()))
-        .filter_map(|it| it.extend(&mut base, &mut end))
+        .filter_map(|it| it.extend(&mut base, &mut end, &mut taken))
         .unzip();
     let mut restored = super::read(&base);
 
@@ -160,7 +160,9 @@ fn merge_one(
         )
     });
     // Only a backup is tagged, so no disk may undo what that has ended.
-    let outdone = stored.iter().filter(|_| chosen.is_some());
+    let outdone = stored
+        .iter()
+        .filter(|_| chosen.is_some() || !taken.is_empty());
     // A shard that owes its endings has changed no key and has not split, so it takes them as it was about to.
     let witness = match state.ledger.owes_endings() && state.stage.children().is_none() {
         true => Witness::Backup,
@@ -193,7 +195,11 @@ fn merge_one(
         let forked = tail.entries.iter();
         let forked = forked.filter(|it| counts && state.line_ends_after(it.time).is_none());
         let lacking = forked.chain(tail.beyond(&state, last)).map(|it| &it.bytes);
-        ended.extend(restored.take_endings_in(&Vec::from_iter(lacking), &before));
+        let (applied, lacking): (Vec<_>, Vec<_>) = lacking.partition(|it| taken.contains(*it));
+        ended.extend(restored.take_endings_in(&lacking, &before));
+        // These have given their new keys, each in its place among the revocations.
+        let touched = restored.take_endings_in(&applied, &before);
+        ended.extend(touched.into_iter().filter(|it| restored.has_revoked(*it)));
     }
     restored.doubt_every_blackout();
 

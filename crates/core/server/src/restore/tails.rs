@@ -5,8 +5,9 @@
 //! before its checkpoint: that disk may have only a piece of the segment that those entries have since become.
 //! See journal/bug-865-a-restore-dropped-a-log-after-a-gap.md.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use directory::Milestone;
 use keys::{GroupTime, WallTime};
 use replication::SavedLog;
@@ -20,7 +21,7 @@ use crate::{
     Backup, Checkpoint, GroupRecord, decompress, has_reports,
     shard::state::{
         State,
-        bridge::{Lacking, bridge},
+        bridge::{Lacking, bridge, saves_anything},
         entry::{Records, dated_from},
         is_readable,
     },
@@ -184,17 +185,18 @@ impl Tail {
         })
     }
 
-    /// Takes `base`, whose last drafted entry is `last`, on to this log's last report. Returns the reports that it
-    /// gains, and the date at which it ended if there is a gap before them.
+    /// Takes `base`, whose last drafted entry is `last`, on to the last thing that this log saves, and adds those entries to
+    /// `taken`. Returns the reports that it gains, and the date at which it ended if there is a gap before them.
     pub(super) fn extend(
         &self,
         base: &mut Backup,
         last: &mut Milestone,
+        taken: &mut BTreeSet<Bytes>,
     ) -> Option<(Holding, Option<WallTime>)> {
         let state = State::at(&base.checkpoint);
         let beyond = self.beyond(&state, *last);
         // A later entry may be from after the shard closed, when its positions had passed to its children.
-        let beyond = &beyond[..=beyond.iter().rposition(|it| has_reports(&it.bytes))?];
+        let beyond = &beyond[..=beyond.iter().rposition(|it| saves_anything(&it.bytes))?];
         let end = beyond.last()?.at;
         let is_overruled = end.term < last.term && self.group.recency() <= base.group.recency();
         if is_overruled && !self.is_of_descendants || state.stage.children().is_some() {
@@ -206,6 +208,7 @@ impl Tail {
             None if self.is_of_descendants => Lacking::Anywhere,
             None => Lacking::Before,
         };
+        taken.extend(entries.iter().copied().cloned());
         let bridged = bridge(&base.checkpoint, &entries, lacking);
         let (gap_from, state) = (
             bridged.has_a_gap.then_some(base.date),

@@ -1,8 +1,13 @@
 //! Takes a state on over entries of its log that need not follow it, for a restore.
 //!
-//! Most commands mean something only after all those before them, and are left out. Reports carry their own numbers.
+//! Most commands mean something only after all those before them, and are left out. Reports carry their own numbers,
+//! and mailboxes allow for what they have missed.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use keys::GroupTime;
@@ -11,6 +16,7 @@ use wire::SessionId;
 use super::{
     Checkpoint, Command, SessionSnapshot, State, Unknown,
     entry::{Draft, Record, Records},
+    mail::{Change, Step},
     reports_in,
     session::Session,
     session_snapshot::{self, Row},
@@ -47,12 +53,21 @@ pub(crate) fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacki
         // Even the shortest needs a position, for the lost flush that stands for it.
         start = records(entries[0]).time.max(GroupTime(start.0 + 1));
         state.unknown.push(Unknown::exactly(state.time..start));
+        // Any pending letter may have been offered meanwhile, and only then does its result count.
+        state.change_mail(Change::HoldAll);
     }
     let (mut applied, mut incomplete_until) = (Vec::new(), None);
+    let mut with_new_keys = BTreeSet::new();
     for entry in entries {
         let entry = records(entry);
         let mut draft = Draft::after(GroupTime(entry.time.max(start).0 - 1), entry.offset);
         let had = state.reports + u64::from(entry.reports);
+        for command in entry.clone().commands() {
+            if let Command::Mail(change) = command {
+                Arc::make_mut(&mut state.mail)
+                    .apply_after_a_gap(&change, lacking == Lacking::Anywhere);
+            }
+        }
         for record in entry.filter_map(|it| what_applies(it, &sessions)) {
             draft.push(&record);
         }
@@ -63,9 +78,16 @@ pub(crate) fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacki
         for (_, record) in Records::placed_in(&entry) {
             let Some(id) = record.session() else { continue };
             let (session, _) = sessions.entry(id).or_default();
-            // Its running hash then lacks some reports, so its vehicle is told of a loss.
-            if let Record::Reports { first_seq, .. } = record {
-                session.position.next = first_seq;
+            match record {
+                // Its running hash then lacks some reports, so its vehicle is told of a loss.
+                Record::Reports { first_seq, .. } => session.position.next = first_seq,
+                Record::ReplaceKey { .. } => _ = with_new_keys.insert(id),
+                // If its key was replaced in a gap, the one on record may be a thief's.
+                Record::Open { generation, .. } if !with_new_keys.remove(&id) => {
+                    session.revoked |=
+                        generation.key_serial() != session.generation.get().key_serial()
+                }
+                _ => {}
             }
             session.apply_judged(&record, state.time, None);
         }
@@ -92,6 +114,21 @@ pub(crate) fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacki
         positions: start..GroupTime(state.time.0 + 1),
         has_a_gap,
     }
+}
+
+/// Whether the entry saves something for a vehicle or a sender. Only an open shard drafts such a one.
+pub(crate) fn saves_anything(entry: &Bytes) -> bool {
+    let mut records = Records::of(entry).expect("it is readable");
+    let erases = (records.clone().commands()).any(|it| matches!(it, Command::Erase { .. }));
+    records.any(|record| match record {
+        Record::Command(Command::Mail(dated)) => match dated.change {
+            Change::Accept(_) | Change::Step(_, _, Step::Offer | Step::Receipt(..)) => true,
+            Change::Step(_, _, Step::End(types::mail::State::Cancelled)) => !erases,
+            _ => false,
+        },
+        Record::Reports { .. } | Record::Register { .. } | Record::ReplaceKey { .. } => true,
+        _ => false,
+    })
 }
 
 /// Has `checkpoint` count each session's reports up to one with that number and position. Only their segment is left, so
@@ -176,13 +213,15 @@ fn what_applies<'a>(mut record: Record<'a>, sessions: &Sessions) -> Option<Recor
                 | Command::Retire { .. }
                 | Command::RaiseAlarm(..)
                 | Command::NoteLostParts(_)
+                | Command::Workshop(_)
         ),
         Record::Open { .. }
         | Record::Register { .. }
         | Record::Name { .. }
+        | Record::Revoke { .. }
+        | Record::ReplaceKey { .. }
         | Record::SpoilHash { .. } => true,
-        // The restore takes endings from every source, whether or not it keeps that one's reports.
-        Record::Revoke { .. } | Record::ReplaceKey { .. } | Record::Import { .. } => false,
+        Record::Import { .. } => false,
     };
     applies.then_some(record)
 }

@@ -4,17 +4,19 @@
 //! share a *batch*, so a command for many vehicles keeps its payload once. The leader decides everything, expiry
 //! included, and a replica only applies [`Change`]s.
 
+mod after_a_gap;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use directory::{Bucket, since_v3};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use types::mail::{Heading, Progress, Sending, State, Status, Totals};
-use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
+use types::mail::{Heading, MAX_LIFE, Progress, Sender, Sending, State, Status, Totals};
+use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, RootPublic, SessionId};
 
 use super::{
-    mail_marks::{Forgetting, Marks},
+    mail_marks::{ANY_SENDER, Forgetting, Marks},
     spent_ids::{Fate, MAX_SPENT_IDS, SPENT_ID_BYTES, Spent, SpentIds},
 };
 
@@ -248,6 +250,22 @@ impl Mailbox {
 }
 
 impl Batch {
+    /// For a result that has come at `date`, and whose command is lost.
+    pub fn heading_without_a_sender(id: CommandId, date: WallTime) -> Heading {
+        Heading {
+            id,
+            sender: Sender {
+                name: ANY_SENDER.into(),
+                serial: 0,
+                key: RootPublic([0; _]),
+            },
+            issued: WallTime(0),
+            expires: WallTime(date.0.saturating_add(MAX_LIFE.as_millis() as u64)),
+            setting: String::new(),
+            fingerprint: 0,
+        }
+    }
+
     pub fn is_for_many(&self) -> bool {
         self.letters >= 8
     }

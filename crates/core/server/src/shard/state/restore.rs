@@ -186,6 +186,11 @@ impl Restored {
         self.apply(own.map(|session| Record::Revoke { session }).collect());
     }
 
+    pub fn has_revoked(&self, session: SessionId) -> bool {
+        (self.checkpoint.sessions.get(session))
+            .is_none_or(|it| session_snapshot::decode(it).revoked)
+    }
+
     fn apply(&mut self, records: Vec<Record<'_>>) {
         let mut draft = Draft::after(self.state.time, self.state.calendar.offset());
         for record in records {

@@ -24,7 +24,7 @@ const ENDED_KEPT_AT_LEAST: Duration = Duration::from_secs(3600);
 /// refused for any vehicle that has forgotten a later command.
 const SHARE_IDS_FROM_BYTES: u64 = MAX_BYTES / 8;
 
-pub(super) fn later(date: WallTime, by: Duration) -> WallTime {
+fn later(date: WallTime, by: Duration) -> WallTime {
     WallTime(date.0.saturating_add(by.as_millis() as u64))
 }
 

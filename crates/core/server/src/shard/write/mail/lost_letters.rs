@@ -4,11 +4,11 @@
 //! See journal/bug-1441-a-cancel-succeeds-for-a-command-that-a-restore-lost.md.
 
 use bytes::Bytes;
-use keys::{GroupTime, WallTime};
-use types::mail::{Heading, MAX_CLOCK_LEAD, MAX_LIFE, Sender, Sending, State};
-use wire::{CommandId, CommandSignature, Handled, RootPublic, SessionId};
+use keys::GroupTime;
+use types::mail::{Heading, MAX_CLOCK_LEAD, MAX_LIFE, Sending, State};
+use wire::{CommandId, CommandSignature, Handled, SessionId};
 
-use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS, forgetting::later};
+use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS};
 use crate::shard::state::{
     mail::{Batch, Change, Step},
     mail_marks::ANY_SENDER,
@@ -82,18 +82,7 @@ impl Leader {
             self.change_mail(Change::Spend(session, spent), view);
             self.change_mail(Change::MissResult(ANY_SENDER.into(), None), view);
         }
-        let heading = Heading {
-            id,
-            sender: Sender {
-                name: ANY_SENDER.into(),
-                serial: 0,
-                key: RootPublic([0; _]),
-            },
-            issued: WallTime(0),
-            expires: later(view.date, MAX_LIFE),
-            setting: String::new(),
-            fingerprint: 0,
-        };
+        let heading = Batch::heading_without_a_sender(id, view.date);
         self.add_done_letter(session, heading, Some(result), view);
         true
     }
