@@ -14,8 +14,8 @@ LOST, SURVIVORS = (1, 2, 3), (4, 5)
 
 
 class Survivors(Group):
-    def __init__(self):
-        super().__init__([1] * 5)
+    def __init__(self, **options):
+        super().__init__([1] * 5, **options)
         self.found()
         self.enroll("van")
         need(self.report("van", ["private"], patience=60), "an ack")

@@ -67,8 +67,46 @@ fn a_revocation_is_backed_up_long_before_the_next_routine_backup() {
 
 #[test]
 fn every_setting_that_a_restore_takes_is_backed_up_long_before_the_next_routine_backup() {
+    change_every_setting(Archive::new("lake".into(), 86_400));
+}
+
+/// Bug 1649.
+#[test]
+fn settings_and_a_fresh_rekey_are_backed_up_in_a_pause() {
+    let mut world = change_every_setting(Archive {
+        paused: true,
+        ..Archive::new("lake".into(), 86_400)
+    });
+
+    let before = world.directory().latest_key().id();
+    world.inflict(Fault::FreshRekey);
+    world.run_for(seconds(40));
+    for backup in world.backups().values() {
+        assert!(backup.group.key.rank() > before.rank());
+    }
+}
+
+/// Bug 1647.
+#[test]
+fn a_step_of_the_clocks_is_backed_up() {
     let mut world = archiving(2);
     world.set_archive(Archive::new("lake".into(), 86_400));
+    world.run_for(seconds(40));
+    let before = world.directory().clock_steps.clone();
+
+    for server in world.servers() {
+        world.inflict(Fault::WallClock(server, 600));
+    }
+    world.run_for(seconds(30));
+
+    for backup in world.backups().values() {
+        assert_ne!(backup.group.clock_steps, before);
+    }
+}
+
+fn change_every_setting(archive: Archive) -> World {
+    let mut world = archiving(2);
+    world.set_archive(archive);
     world.run_for(seconds(40));
     let autosplit = Autosplit {
         window_s: 77.try_into().unwrap(),
@@ -93,6 +131,7 @@ fn every_setting_that_a_restore_takes_is_backed_up_long_before_the_next_routine_
     for backup in world.backups().values() {
         assert!(backup.group.layout.removed.contains(&server));
     }
+    world
 }
 
 #[test]

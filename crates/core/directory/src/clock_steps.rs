@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// Wall clocks that are this close count as agreeing, and each step costs a new directory.
 const LEAST_STEP: Duration = Duration::from_secs(1);
+/// A server hears of a step at its next check-in, or keeps its offset while it cannot check in.
+const HEARD_WITHIN: Duration = Duration::from_secs(10);
 /// Past it the oldest two become one, which covers the dates of both.
 const MAX_STEPS: usize = 16;
 
@@ -41,6 +43,34 @@ impl ClockSteps {
         }
     }
 
+    /// Whether `other` is this list, or what it was earlier.
+    pub fn includes(&self, other: &Self) -> bool {
+        let is_folded = |last: &Step| {
+            (self.0.first().zip(self.0.get(1))).is_some_and(|(first, second)| {
+                (first.at..second.at).contains(&last.at)
+                    && (first.least..=first.greatest).contains(&last.least)
+                    && self.0.len() == MAX_STEPS
+            })
+        };
+        (other.0.iter()).all(|it| self.0.contains(it) || is_folded(it))
+    }
+
+    /// Keeps in `lists` the latest of each history. An earlier one would have a spell of wrong clocks go on for ever.
+    pub fn add_to(&self, lists: &mut Vec<Self>) {
+        if !lists.iter().any(|it| it.includes(self)) {
+            lists.retain(|it| !self.includes(it));
+            lists.push(self.clone());
+        }
+    }
+
+    /// The group's time at a `date` that came after every step.
+    pub fn time_at(&self, date: WallTime) -> GroupTime {
+        let last = self.0.last().copied().unwrap_or_default();
+        last.least
+            .time_at(date)
+            .max(GroupTime(last.at.0.saturating_add(1)))
+    }
+
     /// The dates that reports at `positions` may have had, apart from those that are `known`.
     pub fn other_dates_of(
         &self,
@@ -48,8 +78,7 @@ impl ClockSteps {
         known: Range<WallTime>,
     ) -> Vec<Range<WallTime>> {
         let steps = self.0.iter().copied().take(MAX_STEPS);
-        // A server hears of a step at its next check-in, or keeps its offset while it cannot check in.
-        let ends = steps.clone().map(|it| it.at + 10 * LEAST_STEP);
+        let ends = steps.clone().map(|it| it.at + HEARD_WITHIN);
         let steps = [Step::default()].into_iter().chain(steps);
         let dates = (steps.zip(ends.chain([positions.end]))).filter_map(|(step, end)| {
             let (start, end) = (step.at.max(positions.start), end.min(positions.end));
@@ -58,7 +87,10 @@ impl ClockSteps {
         let is_other = |it: &Range<WallTime>| {
             known.start.since(it.start).max(it.end.since(known.end)) > LEAST_STEP
         };
-        let has_stepped = self.0.iter().any(|it| positions.contains(&it.at));
+        let has_stepped = self
+            .0
+            .iter()
+            .any(|it| it.at < positions.end && positions.start < it.at + HEARD_WITHIN);
         dates.filter(|it| has_stepped && is_other(it)).collect()
     }
 }
@@ -66,6 +98,33 @@ impl ClockSteps {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn listing(steps: &[(u64, i64)]) -> ClockSteps {
+        let mut list = ClockSteps::default();
+        (steps.iter()).for_each(|&(at, offset)| list.note(GroupTime(at), ClockOffset(offset)));
+        list
+    }
+
+    /// Bug 1647.
+    #[test]
+    fn each_history_keeps_its_own_steps_and_none_its_earlier_lists() {
+        let early = listing(&[(10, 5000)]);
+        let [lost, kept] = [9000, 0].map(|it| listing(&[(10, 5000), (20, it)]));
+        let mut lists = Vec::new();
+        for it in [&early, &lost, &kept, &early, &lost] {
+            it.add_to(&mut lists);
+        }
+        assert_eq!(lists, [lost, kept]);
+    }
+
+    /// Bug 1647.
+    #[test]
+    fn a_step_just_before_a_logs_last_entry_may_not_be_in_it() {
+        let steps = listing(&[(10, 900_000), (99_000, 0)]);
+        let known = WallTime(1_000_000)..WallTime(1_050_000);
+        let dates = steps.other_dates_of(GroupTime(100_000)..GroupTime(150_000), known);
+        assert_eq!(dates, [WallTime(100_000)..WallTime(150_000)]);
+    }
 
     #[test]
     fn a_spell_of_wrong_clocks_keeps_its_dates_however_many_steps_follow() {

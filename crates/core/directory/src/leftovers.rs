@@ -34,6 +34,13 @@ impl fmt::Display for Leftover {
 }
 
 impl Leftover {
+    /// Whether to add a store that a backup names to those `listed`. A stolen server could name any number.
+    pub fn may_recall(listed: &BTreeSet<String>, url: &str) -> bool {
+        listed.len() < MAX_RECALLED_STORES
+            && url.len() <= MAX_RECALLED_URL_BYTES
+            && !listed.contains(url)
+    }
+
     pub fn describe(&self, mut members: impl Iterator<Item = ServerId>) -> String {
         match self {
             Self::Server(id) if members.any(|it| it == *id) => {
@@ -94,13 +101,10 @@ impl Directory {
             && !record.are_earlier_stores_wiped
     }
 
-    /// Whether a store that a backup lists as left is yet to be added. A stolen server could name any number.
+    /// Whether a store that a backup lists as left is yet to be added.
     pub fn lacks_left_store(&self, url: &str) -> bool {
-        let listed = &self.leftover_record.left_stores;
         self.group_version() >= GroupVersion::V3
-            && listed.len() < MAX_RECALLED_STORES
-            && url.len() <= MAX_RECALLED_URL_BYTES
-            && !listed.contains(url)
+            && Leftover::may_recall(&self.leftover_record.left_stores, url)
     }
 
     /// `disk` tells one data directory from another, and is 0 if it is unknown.

@@ -20,6 +20,7 @@ pub struct Endings {
     pub(crate) credentials: CredentialList,
     pub(crate) blocked_names: BlockedNames,
     pub(crate) left_stores: std::collections::BTreeSet<String>,
+    pub(crate) clock_steps: directory::ClockSteps,
     pub(crate) manifest: std::sync::Arc<directory::Manifest>,
 }
 
@@ -59,6 +60,7 @@ impl Endings {
             credentials: backup.group.signed.credentials.clone(),
             blocked_names: backup.group.blocked_names.clone(),
             left_stores: backup.group.left_stores.clone(),
+            clock_steps: backup.group.clock_steps.clone(),
             manifest: state.manifest.clone(),
         }
     }

@@ -5,6 +5,7 @@
 //! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
+mod records;
 mod refill;
 mod replay;
 mod sources;
@@ -21,6 +22,7 @@ use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
 
 pub use self::{
+    records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},
     replay::Replayed,
     sources::{OnDisks, merge},
@@ -95,11 +97,12 @@ fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Erased {
 
 /// Replaces the shards of a newly founded `layout`. There must be a backup. Reports may be lost up to `date`,
 /// and the new group takes none before it. `added` are roots that no backup need know of, with their homes. The sessions in
-/// `revoked` are revoked, whether or not any backup has them.
+/// `revoked` are revoked, whether or not any backup has them. `witnessed` is what any other sources say.
 pub fn restore(
     salvage: &BTreeMap<ShardId, Salvage>,
     added: &BTreeMap<ShardId, Site>,
     revoked: &BTreeSet<SessionId>,
+    witnessed: &Witnessed,
     date: WallTime,
     layout: &mut Layout,
 ) -> Result<BTreeMap<ShardId, RestoredShard>, RestoreError> {
@@ -155,6 +158,9 @@ pub fn restore(
         .place_restored(homes.iter().map(|(id, site)| (*id, site)))
         .map_err(RestoreError::Layout)?;
 
+    let mut clock_steps = witnessed.clock_steps.clone();
+    backups().for_each(|it| it.group.clock_steps.add_to(&mut clock_steps));
+
     layout.shards.clear();
     layout.founding_prefixes = founding_prefixes;
     let mut restored = BTreeMap::new();
@@ -174,7 +180,7 @@ pub fn restore(
         let (known_until, lost_from) = (node.known_until(), node.lost_from());
         let sessions = children.map_or(node.sessions(), |_| 0);
         if children.is_none() {
-            node.allow_for_loss(date, &record.clock_steps);
+            node.allow_for_loss(date, &clock_steps);
         }
         let (checkpoint, Milestone { term, index }) = node.finish(
             placement.initial_voters,

@@ -4,7 +4,8 @@
 //! last backup grows older.
 //!
 //! While the archive is paused, somebody may be copying the store. So a leader makes only its first backup, and one
-//! after each change that a restore must not lose, such as a revocation, or an upload that ended just before the pause.
+//! after each change that a restore must not lose, such as a revocation, a setting, or an upload that ended just before
+//! the pause.
 
 use std::{sync::Arc, time::Duration};
 
@@ -55,6 +56,25 @@ struct Taken {
     stage: Stage,
     manifest: Arc<Manifest>,
     directory: Arc<Directory>,
+}
+
+impl Taken {
+    /// Whether it has all that a restore must not lose, apart from what is in the manifest. A pause makes no difference.
+    fn has_every_change(
+        &mut self,
+        requests: u64,
+        state: &State,
+        directory: &Arc<Directory>,
+    ) -> bool {
+        if !Arc::ptr_eq(&self.directory, directory) {
+            if !is_restored_alike(&self.directory, directory) {
+                return false;
+            }
+            self.directory = directory.clone();
+        }
+        (self.requests, self.stage) == (requests, state.stage)
+            && self.rank.series == state.ledger.series_rank()
+    }
 }
 
 impl Backups {
@@ -115,14 +135,7 @@ impl Backups {
             }
             last.manifest = state.manifest.clone();
         }
-        if !Arc::ptr_eq(&last.directory, directory) {
-            if !is_restored_alike(&last.directory, directory) {
-                return false;
-            }
-            last.directory = directory.clone();
-        }
-        (last.requests, last.stage) == (self.requests, state.stage)
-            && last.rank.series == state.ledger.series_rank()
+        last.has_every_change(self.requests, state, directory)
     }
 
     /// Call only while the leader may propose.
@@ -151,13 +164,11 @@ impl Backups {
         let interval = archive.after().clamp(MIN_INTERVAL, MAX_INTERVAL);
         let is_recent = |last: &Taken| cx.now < last.began + interval;
         let will_do = match archive.paused {
-            true => self.last.as_ref().is_some_and(|it| {
-                (it.requests, it.manifest.erasures.count())
-                    == (self.requests, state.manifest.erasures.count())
+            true => self.last.as_mut().is_some_and(|it| {
+                it.manifest.erasures.count() == erasures
                     && it.manifest.first_local() == state.manifest.first_local()
                     && it.manifest.archived_bytes() >= state.manifest.archived_bytes()
-                    && it.directory.blocked_names == directory.blocked_names
-                    && self.requests_stored(state.stage, cx).is_some()
+                    && it.has_every_change(self.requests, state, directory)
             }),
             false => self.last.as_ref().is_some_and(is_recent) && self.is_current(state, directory),
         };
@@ -232,15 +243,51 @@ pub(super) fn archive_for(cx: &Context) -> Option<&Archive> {
 }
 
 /// Whether a restore would take the same from both. It places the shards afresh.
-fn is_restored_alike(a: &Directory, b: &Directory) -> bool {
-    let age = |it: &Directory| it.retention.map(|it| it.age_s);
-    (&a.signed, &a.archive, age(a), a.quota) == (&b.signed, &b.archive, age(b), b.quota)
-        && (a.autosplit, a.redundancy.scheme) == (b.autosplit, b.redundancy.scheme)
-        && a.blocked_names == b.blocked_names
-        && a.layout.members.keys().eq(b.layout.members.keys())
-        && (&a.layout.sites, a.layout.spread) == (&b.layout.sites, b.layout.spread)
-        && a.layout.removed == b.layout.removed
-        && (a.group_version(), a.has_earlier_stores())
-            == (b.group_version(), b.has_earlier_stores())
-        && a.leftover_record.left_stores == b.leftover_record.left_stores
+fn is_restored_alike(old: &Directory, new: &Directory) -> bool {
+    // All are listed, so that a new one cannot be missed.
+    let Directory {
+        layout,
+        signed,
+        retention,
+        quota,
+        autosplit,
+        blocked_names,
+        redundancy,
+        archive,
+        leftover_record,
+        clock_steps,
+        // Only for the group's version.
+        finalisation: _,
+        // These never change, or a restored group has its own.
+        format: _,
+        group: _,
+        root: _,
+        successor: _,
+        flush_bytes: _,
+        version: _,
+        schedule: _,
+        seeds: _,
+        pass_key: _,
+    } = new;
+    // To pause is no reason for a backup, which would land while the store is being copied.
+    let is_only_paused = |(old, new): (&Archive, &Archive)| {
+        new.paused && (&old.url, &old.regions, old.after_s) == (&new.url, &new.regions, new.after_s)
+    };
+    (*archive == old.archive
+        || old
+            .archive
+            .as_ref()
+            .zip(archive.as_ref())
+            .is_some_and(is_only_paused))
+        && (signed, blocked_names, clock_steps)
+            == (&old.signed, &old.blocked_names, &old.clock_steps)
+        && retention.map(|it| it.age_s) == old.retention.map(|it| it.age_s)
+        && (*quota, *autosplit, redundancy.scheme)
+            == (old.quota, old.autosplit, old.redundancy.scheme)
+        && layout.members.keys().eq(old.layout.members.keys())
+        && (&layout.sites, layout.spread) == (&old.layout.sites, old.layout.spread)
+        && layout.removed == old.layout.removed
+        && (new.group_version(), new.has_earlier_stores())
+            == (old.group_version(), old.has_earlier_stores())
+        && leftover_record.left_stores == old.leftover_record.left_stores
 }

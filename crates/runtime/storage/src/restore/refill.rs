@@ -36,6 +36,7 @@ pub fn refill(
 ) -> Result<(), Error> {
     let (base, mut lacks) = (&salvage.backup, Vec::<(SegmentId, Lack)>::new());
     let (shard, manifest) = (base.shard, base.manifest().expect("it was read"));
+    let mut garbled = Vec::new();
     let reader = Reader {
         shard,
         disks,
@@ -70,8 +71,11 @@ pub fn refill(
                 Some((xxh3_64(&bytes), description, bytes))
             };
             let mut made = inputs.and_then(|it| merge(&it));
-            if made.is_none() {
-                made = reader.as_stored(positions, id)?;
+            if made.is_none()
+                && let Some((original, stored)) = reader.as_stored(positions, id)?
+            {
+                garbled.extend((xxh3_64(&stored.2) != stored.0).then_some(original));
+                made = Some(stored);
             }
             if made.is_none()
                 && let Some((most, lacking)) = reader.most_of(positions, piece)?
@@ -100,8 +104,12 @@ pub fn refill(
         .map(write)
         .collect::<Result<_, Error>>()?;
     salvage.lacks = lacks;
+    salvage.damaged.extend(garbled);
     Ok(())
 }
+
+/// The checksum and description that a part should have, and its bytes.
+type Made = (u64, Description, Vec<u8>);
 
 struct Reader<'a> {
     shard: ShardId,
@@ -289,13 +297,13 @@ impl Reader<'_> {
         Ok(found.map(|it| Box::new(Bytes::from(it)) as _))
     }
 
-    /// The old group's object for just that part, with the checksum and description that it should have. One that is damaged
-    /// and cannot be mended is worth having, since the rest of it can be read.
+    /// The old group's object for just that part. One that is damaged and cannot be mended is worth having,
+    /// since the rest of it can be read.
     fn as_stored(
         &self,
         positions: &Range<GroupTime>,
         id: PieceId,
-    ) -> Result<Option<(u64, Description, Vec<u8>)>, Error> {
+    ) -> Result<Option<(Object, Made)>, Error> {
         let listed = (self.refill.stored(id.segment, positions))
             .and_then(|it| Some((it.object(id.piece)?, it.archived?, it.durable?.parts)));
         let Some(((object, length), checksums, parts)) = listed else {
@@ -310,7 +318,8 @@ impl Reader<'_> {
             found => found?,
         };
         let part = id.piece.index();
-        Ok((bytes.len() as u64 == length).then_some((checksums[part], parts[part], bytes)))
+        Ok((bytes.len() as u64 == length)
+            .then_some((object, (checksums[part], parts[part], bytes))))
     }
 
     fn find(&self, id: PieceId, parts: &[Description; PARTS]) -> Option<Source<'static>> {

@@ -408,7 +408,7 @@ impl Restored {
     /// A vehicle that never had the ack of a lost report has the only copy, and would erase it on being shown the
     /// running hash. So that is changed, and the vehicle sends what it holds under new numbers, as after any loss.
     /// It may have missed any number of acks, so that holds even if its last report is sound.
-    pub fn allow_for_loss(&mut self, date: WallTime, steps: &ClockSteps) {
+    pub fn allow_for_loss(&mut self, date: WallTime, steps: &[ClockSteps]) {
         let lost = Vec::from_iter(self.lost());
         self.checkpoint.sessions = self.checkpoint.sessions.map(|&(mut row)| {
             let (id, mut session) = (
@@ -441,7 +441,11 @@ impl Restored {
             .offset()
             .time_at(date)
             .max(GroupTime(from.0 + 1));
-        for dates in state.unseen_dates(steps, self.split_at.unwrap_or(from), until) {
+        let since = self.split_at.unwrap_or(from);
+        let known = state.calendar.dates_of(since..until);
+        // `until` is by the last offset that this log saw, so it is out by any later step.
+        let unseen = |it: &ClockSteps| it.other_dates_of(since..it.time_at(date), known.clone());
+        for dates in steps.iter().flat_map(unseen) {
             state.lose_dates(dates);
         }
         state.timeline.add_reports(GroupTime(until.0 - 1));

@@ -210,6 +210,22 @@ impl State {
         steps.other_dates_of(since..now, self.calendar.dates_of(since..now))
     }
 
+    /// Likewise for the entries that the last unsafe recovery lost.
+    pub fn unseen_before_the_last_recovery(&self, steps: &ClockSteps) -> Vec<Range<WallTime>> {
+        let Some(cut) = self.manifest.cuts.iter().rfind(|it| it.recovery > 0) else {
+            return Vec::new();
+        };
+        // A shard that was given up has a lost flush, which counts as its last reports.
+        let given_up = self
+            .unknown
+            .iter()
+            .filter(|it| !it.positions.is_empty() && it.positions.end >= cut.end);
+        let since = given_up.fold(cut.end.max(self.began()), |since, it| {
+            since.min(it.positions.start)
+        });
+        self.unseen_dates(steps, since, cut.at)
+    }
+
     pub(super) fn lose_dates(&mut self, overrun: Range<WallTime>) {
         let positions = self.time..self.time;
         self.unknown.push(Unknown { positions, overrun });

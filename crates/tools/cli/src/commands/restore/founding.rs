@@ -78,22 +78,8 @@ pub(super) fn run(
     let mut draft = old.draft(&old_group(&record), plan, args.stolen)?;
     args.settle(&draft.foreign)?;
     take_settings(&mut draft.founding, &record, &stores);
-    for (region, url) in record.archive.iter().flat_map(Archive::stores) {
-        if let Some(new) = stores.get(&region).filter(|it| it.url != *url)
-            && from.iter().any(|it| it.url == *url)
-        {
-            eprintln!(
-                "note: the new group's store will be {}, and not {url}; of stores with equal backups, give the one to use last",
-                new.url
-            );
-            if !args.rehearse {
-                draft
-                    .founding
-                    .leftover_record
-                    .left_stores
-                    .insert(url.clone());
-            }
-        }
+    if !args.rehearse {
+        list_other_stores(&mut draft.founding, &survey, from, paths);
     }
     let added = old.added_roots()?;
     let mut revoked =
@@ -101,7 +87,7 @@ pub(super) fn run(
     let refills = survey.shards.values().filter_map(|it| it.refill.as_ref());
     revoked.extend(refills.flat_map(|it| &it.ended));
     let plan_shards = |survey: &Survey, salvage: &_, date, layout: &mut _| {
-        let planned = restore::restore(salvage, &added, &revoked, date, layout);
+        let planned = restore::restore(salvage, &added, &revoked, &survey.witnessed, date, layout);
         let mut planned = planned.map_err(|error| match error {
             RestoreError::Layout(error) => error.into(),
             RestoreError::Misfit(shard) => misfit(shard),
@@ -151,7 +137,8 @@ pub(super) fn run(
             );
         }
     }
-    let new_id = Unfinished::begin(paths, draft.founding.group)?.group;
+    let urls = stores.values().map(|it| it.url.clone());
+    let new_id = Unfinished::begin(paths, draft.founding.group, urls)?.group;
     draft.founding.group = new_id;
     let bases = survey.shards.iter().map(|(id, it)| (*id, it));
     let last_seen = for_each(bases.collect(), |_, it| {
@@ -305,6 +292,28 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
         archive.epoch = Directory::first_version_of(new.latest_series());
         new.archive = Some(archive);
     }
+}
+
+/// No purge reaches a store that the new group does not use, so each that is known to have had reports is a leftover.
+fn list_other_stores(new: &mut Directory, survey: &Survey, from: &[Source], paths: &Paths) {
+    let last_used = || survey.record.archive.iter().flat_map(Archive::stores);
+    for (region, url) in last_used() {
+        if let Some(new) = survey.stores.get(&region).filter(|it| it.url != *url)
+            && from.iter().any(|it| it.url == *url)
+        {
+            eprintln!(
+                "note: the new group's store will be {}, and not {url}; of stores with equal backups, give the one to use last",
+                new.url
+            );
+        }
+    }
+    let of_earlier_runs = Unfinished::read(paths).map(|it| it.stores);
+    let known = (last_used().map(|(_, url)| url))
+        .chain(&survey.witnessed.stores)
+        .chain(from.iter().map(|it| &it.url))
+        .chain(of_earlier_runs.iter().flatten());
+    let others = known.filter(|url| survey.stores.values().all(|it| it.url != **url));
+    new.leftover_record.left_stores.extend(others.cloned());
 }
 
 fn describe_loss(

@@ -31,6 +31,7 @@ use crate::text;
 pub(super) struct Survey<'a> {
     /// The latest of the lost group's, with all that its root signed for any source.
     pub record: GroupRecord,
+    pub witnessed: restore::Witnessed,
     pub shards: BTreeMap<ShardId, Base<'a>>,
     /// The new group uses the stores that the operator has named, and never one that only a source does.
     pub stores: BTreeMap<Region, &'a Source>,
@@ -98,13 +99,12 @@ impl<'a> Survey<'a> {
                 || record.key.rank() < tags.cure
         });
         tags.check_none_has_ended(found.values().map(|(backup, _)| backup))?;
-        // These spread from server to server, so the latest directory need not have them all.
+        let mut witnessed = restore::Witnessed::default();
         for it in on_disks
             .into_iter()
             .chain(found.values().map(|(it, _)| &it.group))
         {
-            record.signed.merge(&it.signed);
-            record.blocked_names.merge(&it.blocked_names);
+            witnessed.add(&mut record, it);
         }
 
         let mut removed = BTreeSet::from_iter(Paths::new(old_dir).read_plan()?.retired());
@@ -201,6 +201,7 @@ impl<'a> Survey<'a> {
                 .collect::<Result<_, _>>()?,
             backed_up: found.into_keys().collect(),
             record,
+            witnessed,
             stores,
             disks,
             tags,

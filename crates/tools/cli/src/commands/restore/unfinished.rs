@@ -2,6 +2,7 @@
 //! time may use that id: the one that holds the [`Lock`] of the very folder in which it was chosen.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
     io::Write,
     os::unix::fs::MetadataExt,
@@ -61,6 +62,8 @@ pub(super) struct Unfinished {
     pub group: u64,
     /// Tells the folder from a copy of it.
     folder: u128,
+    /// The URL of each store that any run may have written to.
+    pub stores: BTreeSet<String>,
 }
 
 impl Unfinished {
@@ -79,21 +82,33 @@ impl Unfinished {
 
     fn new(paths: &Paths, group: u64) -> anyhow::Result<Self> {
         let folder = host::fs::metadata(paths.dir())?.identity;
-        Ok(Self { group, folder })
+        Ok(Self {
+            group,
+            folder,
+            stores: BTreeSet::new(),
+        })
     }
 
     /// Call it before anything is written to a store. The id is `fresh`, unless an earlier run here has chosen one.
-    pub fn begin(paths: &Paths, fresh: u64) -> anyhow::Result<Self> {
+    pub fn begin(
+        paths: &Paths,
+        fresh: u64,
+        stores: impl Iterator<Item = String>,
+    ) -> anyhow::Result<Self> {
         let mut ours = Self::new(paths, fresh)?;
         match Self::read(paths) {
             Some(earlier) if earlier.folder == ours.folder => ours = earlier,
-            Some(Self { group, .. }) => eprintln!(
-                "note: {} is a copy of the folder in which group {group:016x} was begun, so this begins another. Unless \
+            Some(Self { group, stores, .. }) => {
+                ours.stores = stores;
+                eprintln!(
+                    "note: {} is a copy of the folder in which group {group:016x} was begun, so this begins another. Unless \
                  you finish that one, delete group-{group:016x}/ from the store",
-                paths.dir().display()
-            ),
+                    paths.dir().display()
+                );
+            }
             None => {}
         }
+        ours.stores.extend(stores);
         let mut file = AtomicFile::of(&Self::file(paths))?;
         file.write_all(&serde_json::to_vec(&ours)?)?;
         file.commit()?;
