@@ -95,6 +95,8 @@ impl Unfinished {
         fresh: u64,
         stores: impl Iterator<Item = String>,
     ) -> anyhow::Result<Self> {
+        fs::create_dir_all(paths.dir())
+            .with_context(|| format!("cannot create {}", paths.dir().display()))?;
         let mut ours = Self::new(paths, fresh)?;
         match Self::read(paths) {
             Some(earlier) if earlier.folder == ours.folder => ours = earlier,
