@@ -41,6 +41,8 @@ class Faults:
                     log=open(f"{self.root}/server{server}.log").read()[-1200:],
                 )
         (self.g.power_off if reboot else self.g.kill)(*servers)
+        for server in servers:
+            self.record("killed", host=self.host(server))
 
     def terminate(self, *servers):
         for server in servers:

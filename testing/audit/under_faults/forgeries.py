@@ -5,8 +5,11 @@ import re
 import sys
 
 import command_forgeries
+import rules
 from command_judge import CommandJudge
 from judge import NEVER, Judge, load
+
+BULKY = {"ack", "query", "list", "export", "table", "feed_file", "topic", "summary", "refused", "pushed"}
 
 
 def forgeries(truth):
@@ -142,6 +145,7 @@ def examine(folder, doctor=True):
     events = load(folder)
     truth = Judge(events).judge()
     commands = CommandJudge(truth).judge()
+    rules.judge(truth)
     print("; ".join(f"{count} {what}" for what, count in sorted(truth.counts.items())))
     for promise, evidence in truth.broken.items():
         print(f"\n*** {promise}: {len(evidence)} times", *evidence[:3], sep="\n    ")
@@ -153,14 +157,7 @@ def examine(folder, doctor=True):
             [e for e in events if e is not real and e["t1"] < truth.disaster] + forged, key=lambda e: e["t1"]
         )
         # All but the forgery's own kind of answer, and the record of what was done, is left out, to save time.
-        doctored = [
-            e
-            for e in doctored
-            if e["e"]
-            not in ("ack", "query", "list", "export", "table", "feed_file", "topic", "summary", "refused")
-            or any(e is f for f in forged)
-            or e is real
-        ]
+        doctored = [e for e in doctored if e["e"] not in BULKY or any(e is f for f in forged) or e is real]
         judged = Judge([e for e in doctored if e["e"] not in ("page", "caught_up") or real["e"] == "page"])
         judged.dates = dict(truth.dates)
         caught.append(
@@ -168,7 +165,7 @@ def examine(folder, doctor=True):
         )
         if not caught[-1]:
             print(f"the judge missed a forgery against: {promise}")
-    for promise, is_caught in command_forgeries.trials(commands) if doctor else []:
+    for promise, is_caught in [*command_forgeries.trials(commands), *rules.trials(truth)] if doctor else []:
         caught.append(is_caught)
         if not is_caught:
             print(f"the judge missed a forgery against: {promise}")

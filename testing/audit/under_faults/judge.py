@@ -35,6 +35,15 @@ def load(folder):
     )
 
 
+def problem_in(refused):
+    """An error's body, or None unless that is JSON with a reason."""
+    try:
+        problem = json.loads(refused["text"])
+        return problem if problem["error"] else None
+    except (ValueError, KeyError, TypeError):
+        return None
+
+
 class Rising:
     """A number that only rises with time."""
 
@@ -67,6 +76,7 @@ class Judge:
         self.disaster, self.restarted, self.copied, self.restored = map(
             time_of, ("disaster", "restarted", "copied", "restored")
         )
+        self.answers = [e for e in events if not (e.get("t0", e["t1"]) < self.restarted < e["t1"])]
         self.dates_step = any(e["kind"] == "every clock" for e in self.of["fault"])
         # A blackout may add one step to the next, and a span outlasts a step by 10 s.
         offsets = [2 * abs(e["offset"]) + 10 for e in self.of["fault"] if e["kind"] == "every clock"]
@@ -115,6 +125,9 @@ class Judge:
 
     def h(self, e):
         return int(e["t1"] > self.restarted)
+
+    def last(self, kind, suits):
+        return next((e for e in reversed(self.answers) if e["e"] == kind and suits(e)), None)
 
     def fail(self, promise, e, text):
         facts = {
@@ -280,8 +293,7 @@ class Judge:
         self.counts["reports in answers"] += len(rows)
 
     def judge(self):
-        answers = [e for e in self.events if not (e.get("t0", e["t1"]) < self.restarted < e["t1"])]
-        for e in (e for e in answers if e["e"] != "table"):
+        for e in (e for e in self.answers if e["e"] != "table"):
             for row in e.get("rows", []):
                 if isinstance(row, list):
                     v, (seq, date, *_) = (e["v"], row) if e["e"] == "query" else (row[0], row[1:])
@@ -301,7 +313,7 @@ class Judge:
                     f"van{v}'s number {seq} is dated {date / 1000 - sent:.1f} s after it was sent, and was acknowledged {acked - sent:.1f} s after",
                 )
         self.nonces, self.ranges, self.sealers, self.accepted, self.feeds = {}, {}, {}, {}, {}
-        for e in answers:
+        for e in self.answers:
             self.counts[
                 e["e"]
                 + (
@@ -493,6 +505,7 @@ class Judge:
             if (
                 times[about["session"]] > 1
                 or about["t1"] < e["t0"]
+                and v in e.get("only", self.vans)
                 and not times[about["session"]]
                 and not (h == 1 and e["t0"] < self.restored)
             ):
@@ -578,7 +591,7 @@ class Judge:
     def on_caught_up(self, e, h):
         feed = self.feeds[e["id"]]
         feed["again"] = False
-        for v in self.vans if not feed.get("void") else []:
+        for v in e.get("only", self.vans) if not feed.get("void") else []:
             if (seq := self.owed(feed, e, h, v, self.least(h, v, e["t0"]))) is not None:
                 self.fail(
                     "the feed skips nothing in silence",
@@ -642,15 +655,15 @@ class Judge:
         ):
             self.fail("the sink gives each report once, in order", e, "some are out of order")
 
+    def may_be_a_lost_historys_table(self, e):
+        """It is, until its keeper has made a round."""
+        return e["e"] == "table" and (
+            e["t0"] < self.restored + 10 if self.h(e) else e["t0"] > self.disaster and not e.get("archived")
+        )
+
     def on_table(self, e, h):
-        if (
-            h == 1
-            and e["t0"] < self.restored + 10
-            or h == 0
-            and e["t0"] > self.disaster
-            and not e.get("archived")
-        ):
-            return  # until its keeper has made a round, it is the lost history's
+        if self.may_be_a_lost_historys_table(e):
+            return
         self.whole("the table has each archived report once", e, h, e.get("whole"), loss=True, live=False)
         for purge in self.of["purged"]:
             below = (
@@ -698,31 +711,10 @@ class Judge:
         """Whether some answer gave a report of that vehicle's from the first history, dated between those times."""
         return any(key[:2] == (0, v) and after_ms < date < before_ms for key, date in self.dates.items())
 
-    def needless(self, e, v, ask, since, gap):
-        """Why a refusal after the restore cannot be right."""
-        saved_since = self.acked[1, v].at(e["t0"]) - self.base.get(v, 0) if v is not None else 0
-        if 0 < ask.get("last", 0) <= saved_since:
-            return "the new group saved all of those reports"
-        if any(self.restarted < it["t1"] for it in self.of["unsafe_recovery"]):
-            return None
-        # The last shard commits its first entry once the faults of a harried start have passed.
-        begun_ms = (
-            1000 * (self.of["healed"][0]["t1"] + 1) + self.date_error_ms if self.of["healed"] else NEVER
-        )
-        if gap["from"] > begun_ms:
-            return "the loss begins after the new group had begun"
-        if (v is None or saved_since > 0) and max(since or 0, gap["until"]) > begun_ms:
-            return "the loss runs on after the new group had begun"
-        return None
-
     def on_refused(self, e, h):
-        if not e["status"]:
-            return
-        try:
-            problem = json.loads(e["text"])
-            refusal, _ = json.dumps(problem.get("refusal")), problem["error"]
-        except (ValueError, KeyError):
-            return self.fail("every error is JSON", e, "this is not")
+        if not e["status"] or not (problem := problem_in(e)) or e["status"] == 403 and "only" in e:
+            return  # See rules/errors.py and rules/limits.py.
+        refusal = json.dumps(problem.get("refusal"))
         if e["status"] == 410 and "Lost" in refusal:
             v, ask = e.get("v"), e.get("ask", {})
             if "id" in e and not isinstance(problem["refusal"]["Lost"]["resume"], str):
@@ -742,8 +734,6 @@ class Judge:
             is_sure = v is not None and not {"since_ms", "until_ms", "last"} & set(ask)
             start = self.skip(h, v, ask.get("from", 0), e["t1"], expiry=True) if is_sure else 0
             stop = max(start + 1, min(ask.get("until", NEVER), start + ask.get("limit", NEVER)))
-            if h == 1 and (why := self.needless(e, v, ask, since, gap)):
-                self.fail("a restore refuses only what it may have lost", e, why)
             if h == 0 or is_sure and (stop <= self.survives[v] or ask.get("from", 0) >= self.base.get(v, 0)):
                 self.fail(
                     "acknowledged reports stay readable",

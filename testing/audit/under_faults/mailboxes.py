@@ -6,6 +6,7 @@ import time
 from functools import partial
 from random import Random
 
+import limited
 from command_judge import ENDED
 from readers import Refused
 from senders import DISPATCH, Caller, Sender, new_feed
@@ -23,9 +24,9 @@ class Mailboxes:
     def hand_out_credentials(self, old_dir):
         """After a restore, as the guide says to."""
         self.restored_ms = time.time() * 1000
-        folder = f"credentials/{DISPATCH}.sender"
-        shutil.copytree(f"{old_dir}/{folder}", f"{self.g.dir}/{folder}")
-        shutil.copy(f"{self.g.dir}/admin/group.id", f"{self.g.dir}/{folder}")
+        for folder in f"credentials/{DISPATCH}.sender", limited.FOLDER:
+            shutil.copytree(f"{old_dir}/{folder}", f"{self.g.dir}/{folder}")
+            shutil.copy(f"{self.g.dir}/admin/group.id", f"{self.g.dir}/{folder}")
 
     def revoke_a_sender(self, dice):
         """A new one, who has just sent a command to every vehicle."""

@@ -18,6 +18,7 @@ import upgrade
 from forgeries import examine
 from group import BINARY, verdict
 from judge import Stuck
+from limited import limited_readers
 from previous_release import previous
 from readers import readers
 from restores import lose_and_restore
@@ -102,6 +103,7 @@ def main():
     for work, *args in [
         (fleet,),
         (senders,),
+        (limited_readers,),
         (readers, ["query"] * 5 + ["list", "follow"]),
         (readers, ["again", "export", "table"]),
     ]:
@@ -155,6 +157,7 @@ def main():
             errors = "os error (5|24|28|30)|Checksum expected" if "disks" in options.also else "os error 5"
             if not ("raft-engine" in line and re.search(errors, line)):
                 stage.record("exited", server=os.path.basename(path), code="panic", log=line)
+        stage.record("log", name=os.path.basename(path), text=Path(path).read_bytes().decode("latin-1"))
         shutil.copy(path, f"{stage.root}/record")
     if options.keep:
         shutil.copytree(f"{stage.root}/record", options.keep, dirs_exist_ok=True)

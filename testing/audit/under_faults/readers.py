@@ -27,6 +27,23 @@ class Refused(Exception):
         self.status, self.refusal = status, refusal if isinstance(refusal, dict) else {str(refusal): None}
 
 
+def marks(reports):
+    """What to record of `made_ms` and `perhaps_incomplete`, given pairs of a vehicle and its report."""
+    return {
+        "made": made_dates(reports),
+        "flags": sorted({(v, bool(it.get("perhaps_incomplete"))) for v, it in reports}),
+    }
+
+
+def as_in_the_api(report, received_ms):
+    """A file's row has `received_ms` in the place of a `made_ms` that the API leaves out."""
+    return {**report, "made_ms": None} if report.get("made_ms") == received_ms else report
+
+
+def made_dates(reports):
+    return [[v, it["seq"], it["made_ms"]] for v, it in reports if it.get("made_ms") is not None]
+
+
 class Reader:
     """Each method makes one kind of request at a server drawn anew, records the answer, and gives a true value, or raises Refused."""
 
@@ -65,7 +82,8 @@ class Reader:
                 self.connections.pop(key).close()
             self.record("refused", t0=t0, status=0)
             raise Refused(0) from None
-        self.host = key[1]
+        self.host, self.headers = key[1], response.headers
+        self.overhear(url, text)
         if response.status != 200:
             self.record(
                 "refused",
@@ -74,10 +92,14 @@ class Reader:
                 url=url,
                 host=key[1],
                 text=text.decode(),
+                retry_after=response.getheader("Retry-After"),
                 **facts or {},
             )
             raise Refused(response.status, json.loads(text).get("refusal") if text[:1] == b"{" else None)
         return [json.loads(line) for line in text.splitlines()] if stream else json.loads(text)
+
+    def overhear(self, url, text):
+        """Takes every answer, before it is parsed."""
 
     def command(self, path, body):
         if waiting_for := self.call(path, body=body)["waiting_for"]:
@@ -102,6 +124,7 @@ class Reader:
             + answer["reports"]
         )
         rows = [line if "kept_from" in line else self.row(van["v"], line) for line in lines]
+        flag = self.headers["Wrenfield-Perhaps-Incomplete"] if stream else answer.get("perhaps_incomplete")
         self.record(
             "query",
             t0=t0,
@@ -110,12 +133,17 @@ class Reader:
             rows=rows,
             end=None if stream else answer["end"],
             host=self.host,
+            flags=[[van["v"], bool(flag)]],
+            made=made_dates((van["v"], line) for line in lines),
         )
         return answer
 
-    def any_query(self):
+    def any_van(self):
         dice, state = self.dice, self.world.get()
-        van = dice.choice(state["vans"]) if dice.random() < 0.6 else state["vans"][state["target"]]
+        return dice.choice(state["vans"]) if dice.random() < 0.6 else state["vans"][state["target"]]
+
+    def any_query(self):
+        dice, state, van = self.dice, self.world.get(), self.any_van()
         count = self.summary(van) if dice.random() < 0.5 else 400
         first, since = dice.randint(0, count + 2), int(1000 * dice.uniform(state["began"] - 3, now() + 1))
         self.query(
@@ -141,7 +169,8 @@ class Reader:
         if self.dice.random() < 0.2:
             self.record("found", t0=t0, v=van["v"], answer=self.call(f"vehicles/{van['name']}"))
         answer = self.call(f"sessions/{van['session']}")
-        self.record("summary", t0=t0, v=van["v"], answer=answer, host=self.host)
+        flags = [[van["v"], bool(answer.get("perhaps_incomplete"))]] if answer else []
+        self.record("summary", t0=t0, v=van["v"], answer=answer, host=self.host, flags=flags)
         return answer["reports"] if answer else 0
 
     def listing(self):
@@ -157,10 +186,13 @@ class Reader:
         vans = self.world.vans()
         for van in found:
             van["v"] = vans.get(van["session"], {}).get("v")
+        known = [(van["v"], van) for van in found if van["v"] is not None]
+        made = made_dates((v, van["latest"]) for v, van in known if van.get("latest"))
+        for van in found:
             van["latest"] = (
                 self.row(van["v"], van["latest"]) if van.get("latest") and van["v"] is not None else None
             )
-        self.record("list", t0=t0, vans=found)
+        self.record("list", t0=t0, vans=found, flags=marks(known)["flags"], made=made)
         return True
 
     def export(self, *flags, whole=False):
@@ -201,7 +233,14 @@ class Reader:
             [vans[s]["v"], seq, date, number_of(vans[s]["v"], data), name == vans[s]["name"]]
             for s, name, seq, data, date in zip(*columns, strict=True)
         ]
-        self.record("export", t0=t0, t1=t1, since=since, until=until, skips="--skip-lost" in flags, rows=rows)
+        more = table.select(["seq", "perhaps_incomplete"]).append_column(
+            "made_ms", table["made"].cast("int64")
+        )
+        reports = [
+            (row[0], as_in_the_api(it, row[2])) for row, it in zip(rows, more.to_pylist(), strict=True)
+        ]
+        facts = {"since": since, "until": until, "skips": "--skip-lost" in flags, "is_final": whole}
+        self.record("export", t0=t0, t1=t1, **facts, rows=rows, **marks(reports))
         return True
 
     def table(self, **facts):
@@ -210,15 +249,13 @@ class Reader:
         files = lambda table: [
             path for it in folders for path in deltalake.DeltaTable(it + table).file_uris()
         ]
+        made = []
         try:
             for path in files(""):
-                part = parquet.read_table(
-                    path.removeprefix("file://"), columns=["session", "seq", "received_ms", "payload"]
-                ).to_pydict()
-                rows += [
-                    [(v := vans[f"{s:016x}"]["v"]), seq, date, number_of(v, data), True]
-                    for s, seq, date, data in zip(*part.values(), strict=True)
-                ]
+                for it in parquet.read_table(path.removeprefix("file://"), partitioning=None).to_pylist():
+                    v = vans[f"{it['session']:016x}"]["v"]
+                    rows.append([v, it["seq"], it["received_ms"], number_of(v, it["payload"]), True])
+                    made += made_dates([(v, as_in_the_api(it, it["received_ms"]))])
             listed = [
                 van
                 for path in files("/vehicles")
@@ -238,6 +275,7 @@ class Reader:
             rows=rows,
             vans=[{**van, "v": vans.get(f"{van['session']:016x}", {}).get("v")} for van in listed],
             **facts,
+            made=made,
         )
         return True
 
@@ -293,7 +331,14 @@ class Feed:
                     for r in page["reports"]
                 ]
                 reader.record(
-                    "page", t0=asked, id=self.id, cursor=cursor, next=following, rows=rows, host=reader.host
+                    "page",
+                    t0=asked,
+                    id=self.id,
+                    cursor=cursor,
+                    next=following,
+                    rows=rows,
+                    host=reader.host,
+                    **marks([(vans[it["session"]]["v"], it) for it in page["reports"]]),
                 )
                 behind += (
                     following if page["end_ms"] is None or page["read_until_ms"] < page["end_ms"] else []
@@ -323,19 +368,21 @@ def repeat(work, rest, reader):
         time.sleep(rest)
 
 
+def follow(saved, reader):
+    """Now and then it adds its cursors to `saved`."""
+    feed = Feed(reader)
+    while True:
+        try:
+            feed.catch_up()
+            if reader.dice.random() < 0.15:
+                saved.append(Feed(reader, parent=feed))
+        except Refused as refused:
+            feed = Feed(reader) if refused.status == 409 else feed
+        time.sleep(0.4)
+
+
 def readers(root, seed, kinds):
     world, record, saved = World(root), Record(f"{root}/record", "readers-" + kinds[0]), []
-
-    def follow(reader):
-        feed = Feed(reader)
-        while True:
-            try:
-                feed.catch_up()
-                if reader.dice.random() < 0.15:
-                    saved.append(Feed(reader, parent=feed))
-            except Refused as refused:
-                feed = Feed(reader) if refused.status == 409 else feed
-            time.sleep(0.4)
 
     def again(reader):
         """From cursors that were saved a while ago, or from a date."""
@@ -354,7 +401,7 @@ def readers(root, seed, kinds):
     jobs = {
         "query": (Reader.any_query, 0.05),
         "list": (Reader.listing, 0.5),
-        "follow": (follow, 0),
+        "follow": (partial(follow, saved), 0),
         "again": (again, 3),
         "table": (Reader.table, 9),
         "export": (lambda reader: reader.export(*["--skip-lost"] * reader.dice.randint(0, 1)), 6),

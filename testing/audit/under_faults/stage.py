@@ -20,10 +20,11 @@ from pyarrow import parquet
 
 import judge
 from faults import Faults
+from limited import issue_a_limited_reader
 from mailboxes import Mailboxes
 from readers import Feed, Reader, Refused, persist
-from rig import Rig
 from rough import KINDS, Rough
+from statuses import Statuses, WatchedRig
 from world import ALIKE, Record, World, payload, repeats_itself, spawn
 
 BROKER, FAR_SITES = "localhost:9092", ["f1", "f2", "f3"]
@@ -35,12 +36,12 @@ def voters_of_its_prefix(van, shards):
     return [set(it["voters"]) for it in shards if root(it["id"]["shard"]) == int(van["session"][:4], 16)]
 
 
-class Stage(Faults, Rough, Mailboxes):
+class Stage(Faults, Rough, Mailboxes, Statuses):
     def __init__(self, options):
         self.options, self.dice = options, random.Random(options.seed)
         dice = self.dice
         self.sites = dice.choice([[2, 2, 2], [2, 2, 2], [2, 2, 1, 1, 1]])
-        self.g = g = Rig(
+        self.g = g = WatchedRig(
             self.sites,
             flush_bytes=dice.choice([16384, 65536, 262144]),
             replace_after_s=dice.choice([300, 300, 6]),
@@ -74,7 +75,7 @@ class Stage(Faults, Rough, Mailboxes):
         self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
         self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
-        self.world.set(has_sender=False, fetching=False, polling=False)
+        self.world.set(is_finalised=False, has_sender=False, fetching=False, polling=False)
         self.join(*range(1, g.count + 1))
         g.found()
         self.calm_since = now()
@@ -87,9 +88,15 @@ class Stage(Faults, Rough, Mailboxes):
         for _ in range(30):
             self.enrol(dice)
         if not options.upgrade:
-            self.begin_commands()
+            self.use_every_feature()
         shutil.copytree(g.dir, f"{g.root}/stale")
         self.say(f"sites {self.sites}, archive after {self.after} s, {g.tuning}")
+
+    def use_every_feature(self):
+        """Those that an upgrade allows only once it is finalised."""
+        self.begin_commands()
+        issue_a_limited_reader(self)
+        self.world.set(is_finalised=True)
 
     def add_a_region(self):
         for folder in (self.far_lake, self.far_store):
@@ -576,7 +583,7 @@ class Stage(Faults, Rough, Mailboxes):
             self.run_followers()
             losses, removing = self.losses, self.removing
             self.lull = self.lost >= 2 and dice.random() < 0.5
-            healthy = self.g.run("status", "--wait", "--timeout", "15s").returncode == 0
+            healthy = self.becomes_healthy()
             with self.lock:
                 self.lost, self.lull = (
                     0 if healthy and not removing and losses == self.losses else self.lost,
@@ -602,6 +609,7 @@ class Stage(Faults, Rough, Mailboxes):
             (lambda dice: self.erase(dice, True), 10),
             (renew_budget, 2),
             (self.revoke_a_sender, 20),
+            (self.look_at_status, 1),
         ]
         working = [spawn(self.record, repeat, work, rest, n + 2) for n, (work, rest) in enumerate(jobs)] + [
             spawn(self.record, retain) for _ in range(retention)

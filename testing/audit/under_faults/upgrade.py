@@ -73,7 +73,7 @@ def installing(binary, share):
 def finalise(stage):
     with stage.enrolling:
         stage.insist("upgrade", "--finalise", "--unprotected")
-        stage.begin_commands()
+        stage.use_every_feature()
 
 
 def watch(stage):

@@ -60,6 +60,7 @@ def fleet(root, seed):
                 0,
                 None,
             )
+            self.gives_ages = self.v % 4 != 3
             self.inbox = RecordedInbox(self.v, record, random.Random(f"{seed} inbox {self.v}"))
             self.take(about, (), None)
             self.recent, self.replayed, self.captured, self.epochs = deque(maxlen=70), deque(maxlen=8), [], {}
@@ -83,7 +84,7 @@ def fleet(root, seed):
                     pass
 
         def step(self, about, hosts, loaded):
-            at, logic = time.monotonic(), self.logic
+            date, at, logic = now(), time.monotonic(), self.logic
             if about["key"] != self.key:  # the old tracker goes on trying for a while
                 self.swap_at = self.swap_at or at + 3
                 if at > self.swap_at:
@@ -93,7 +94,8 @@ def fleet(root, seed):
                 parks = self.v % 4 == 1 and dice.random() < 0.03
                 self.due = at + (dice.uniform(15, 90) if parks else dice.expovariate(2 + self.v % 5 * 3))
                 for _ in range(40 if dice.random() < 0.005 else 1):
-                    logic.push(payload(self.v, self.made))
+                    logic.push(payload(self.v, self.made), now=at if self.gives_ages else None)
+                    record("pushed", t0=date, at=at, v=self.v, n=self.made)
                     self.made += 1
             unanswered = logic._in_flight or logic._handshake
             if datagram := logic.poll(at):
@@ -107,9 +109,10 @@ def fleet(root, seed):
                         self.sent = upto
                         record("sent", v=self.v, n=upto)
                     known = self.epochs.setdefault((grant.ticket, packet.epoch), now())
-                    self.recent.append(
-                        (grant, packet, {"sent": now(), "key": self.key, "epoch_known": known})
-                    )
+                    facts = {"sent": now(), "key": self.key, "epoch_known": known}
+                    if self.gives_ages and grant.features & wire.AGES:
+                        facts["aged_at"] = at
+                    self.recent.append((grant, packet, facts))
                     if dice.random() < 0.05:
                         self.captured.append(self.recent[-1])
                 self.send(datagram, dice.sample(hosts, len(hosts)) if dice.random() < 0.04 else [self.host])
@@ -157,6 +160,7 @@ def fleet(root, seed):
                     v=self.v,
                     count=logic.position.next,
                     n=self.made - len(logic.held),
+                    group_was_behind=logic.group_was_behind,
                 )
 
     flaps, told = 0, 0

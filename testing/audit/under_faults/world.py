@@ -21,7 +21,10 @@ def first_alike(van: int, n: int) -> int:
 
 def payload(van, n):
     """The n-th report that a vehicle makes. It cannot be compressed, so it can be searched for on disks."""
-    n = first_alike(van, n) if os.environ.get(ALIKE) else n
+    return payload_of(van, first_alike(van, n) if os.environ.get(ALIKE) else n)
+
+
+def payload_of(van: int, n: int) -> bytes:
     head = van.to_bytes(2, "big") + n.to_bytes(4, "big")
     return head + hashlib.shake_128(head).digest(30 + (n * 7919 + van * 31) % 330)
 
