@@ -3,14 +3,19 @@ copy of its files. `unsafe-recover` of the three is run as soon as that server a
 still claim to lead. It must refuse before it abandons them."""
 
 import shutil
+import sys
 
 from group import verdict
 from https import call
 from restore_rig import Fleet, wait_for
 
 group = Fleet([1] * 10).found()
-lost, copied, witness = [1, 2, 3], 5, 6
-group.enroll("van", "s4")
+lost, shard, copied, witness = [1, 2, 3], 3, 5, 6
+if "wide" in sys.argv:
+    lost = group.holders(0)[:3]
+    shard = next(it for it in range(10) if len(set(group.holders(it)) & set(lost)) == 2)
+    copied, witness, _ = sorted(set(group.holders(shard)) - set(lost))
+group.enroll("van", f"s{shard + 1}")
 assert group.report("van", ["a"], patience=90)
 group.power_off(*lost, copied)
 copy = shutil.copytree(group.data(copied), f"{group.root}/copy")

@@ -33,13 +33,13 @@ if "no-backup" not in sys.argv:
     sent += late
     until(lambda: objects() - before and files_with(late[-1:], group.lake), 60, "an upload")
     group.await_archived()
-group.power_off(*range(1, 6))
+group.power_off(*(lost := group.holders(0)))
 if "control" not in sys.argv:
     for path in backups():
         os.remove(path)
     for path, content in earlier.items():
         Path(path).write_bytes(content)
-group.must("unsafe-recover", *range(1, 6), "--yes", timeout=200)
+group.must("unsafe-recover", *lost, "--yes", timeout=200)
 time.sleep(20)
 
 

@@ -13,6 +13,7 @@ import tempfile
 import time
 
 from group import claim_network, pieces_in
+from https import call
 from rig import Rig
 
 
@@ -36,6 +37,10 @@ class Fleet(Rig):
     @property
     def id(self):
         return "%016x" % json.load(open(f"{self.dir}/founding.json"))["group"]
+
+    def holders(self, shard):
+        layout = call(self, min(self.servers), "admin", "GET", "/v1/directory")[1]["layout"]
+        return sorted(layout["shards"][str(shard)]["placement"]["holders"])
 
     def copy_folder(self, name):
         return shutil.copytree(self.dir, f"{self.root}/{name}")

@@ -122,4 +122,20 @@ mod tests {
         let loops = [(60, 1000, 0), (900, 70, 0), (90, 100, 0), (90, 100, 640)];
         assert_eq!(loops.map(admitted_in_the_last_turn), [100, 100, 2, 12]);
     }
+
+    #[test]
+    fn a_machine_with_nothing_to_spare_still_answers_some_and_all_soon_after() {
+        let (mut gate, ms) = (QueryGate::default(), Duration::from_millis);
+        let mut each_s = [0; 8];
+        for turn in 0..800 {
+            let (now, waited) = (ms(10 * turn), ms(if turn < 700 { 95 } else { 0 }));
+            gate.on_turn(waited, 320 * turn, now);
+            let open = |_| gate.open(LogId::Control, QueryKind::Latest, now);
+            each_s[turn as usize / 100] += (0..100).filter_map(open).count();
+        }
+        assert!(
+            (490..510).contains(&each_s[6]) && each_s[7] == 10_000,
+            "{each_s:?}"
+        );
+    }
 }

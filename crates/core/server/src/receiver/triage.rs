@@ -124,3 +124,81 @@ pub(super) fn triage(
         ends_a_flight: false,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::{Age, MAX_DATAGRAM_BYTES, Secret, SessionId, ShortSeq, Tag};
+
+    use super::*;
+    use crate::receiver::pending::ToAnswer;
+
+    fn full_packet(session: u64, age: Age) -> OpenedPacket {
+        OpenedPacket {
+            to_answer: ToAnswer {
+                session: SessionId(session),
+                generation: wire::Generation(0),
+                first: ShortSeq(0),
+                epoch: wire::Epoch {
+                    series: 0,
+                    step: 0,
+                    period: 0,
+                },
+                ack_key: Secret::new([0; _]),
+                packet_number: 0,
+                tag: Tag([0; _]),
+                reports: 1,
+                bytes: MAX_DATAGRAM_BYTES as u16,
+                mail: None,
+                plain_bytes: MAX_DATAGRAM_BYTES as u16,
+            },
+            age: Some(age),
+            supports: 0,
+            is_of_v2: false,
+            is_falling_behind: false,
+            acknowledged: None,
+            mail: None,
+            preface: Box::default(),
+            run: 0..0,
+        }
+    }
+
+    /// Of a hundred vehicles with backlogs and a hundred with fresh reports, once input has waited so long for so many turns.
+    fn forwarded(waited_ms: u64, turns: u64) -> [usize; 2] {
+        let (mut pending, mut lanes, mut shedder): (Pending, Lanes, Shedder) = Default::default();
+        let (ms, address) = (Duration::from_millis, ([127, 0, 0, 1], 1).into());
+        (1..=turns).for_each(|turn| shedder.observe(ms(waited_ms), ms(10 * turn)));
+        let path = ReturnPath {
+            vehicle: address,
+            to: address,
+            router: None,
+        };
+        [(0..100, u8::MAX), (100..200, 0)].map(|(sessions, seconds)| {
+            let age = Age {
+                seconds,
+                away_seconds: seconds,
+            };
+            let is_forwarded = |&session: &u64| {
+                let (packet, shard) = (full_packet(session, age), ShardId(0));
+                let outcome = triage(
+                    &packet,
+                    &path,
+                    shard,
+                    &mut pending,
+                    &mut lanes,
+                    &mut shedder,
+                    ms(10 * turns),
+                );
+                matches!(outcome, Triage::Forward(_))
+            };
+            sessions.filter(is_forwarded).count()
+        })
+    }
+
+    /// Full cores show only as input that waits for the loop.
+    #[test]
+    fn backlogs_give_way_when_reports_have_filled_the_cores() {
+        assert_eq!(forwarded(5, 100), [100, 100]);
+        assert_eq!(forwarded(190, 1), [0, 100]);
+        assert_eq!(forwarded(190, 100), [0, 50]);
+    }
+}
