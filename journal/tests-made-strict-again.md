@@ -17,7 +17,7 @@ A review of 470dfff1 to b816d14c listed 32 tests that had become weaker, eleven 
 | 11 | `autosplit` | Not done |
 | 12 | The 90 cases of restores in place | In part. Today's release has no such restore, so they test groups that 0.1.0 restored. Of about 60 that were tried on today's, most could not be set up. `restore_beside_a_lost_history.py` covers their themes, but not regions, or faults of S3 while objects are mended |
 | 13 | `erase --now` in those cases | In part. `van_of_a_lost_history_cannot_be_erased.py finalised` judges today's last step. The others still leave that step to 0.1.0's command, since today's needs a finalised upgrade |
-| 14 | The recorder's lost spans | Both ends are bounded, with doctored records, which found [bug 1720](bug-1720-the-founding-counts-as-a-lost-span.md). That bug and [1222](bug-1222-a-read-that-ends-before-a-loss-is-refused.md) are excused. A span's start is judged only in queries after a restore from disks |
+| 14 | The recorder's lost spans | Both ends are bounded, with doctored records, which found [bug 1720](bug-1720-the-founding-counts-as-a-lost-span.md). That bug is excused. A span's start is judged only in queries after a restore from disks |
 | 15 | The recorder's restores | In part. Faults at the start, and servers booted on copies, are back. Its judge knows only two histories, so second restores are left to the storms and to the case in row 12 |
 | 16 | Deleted tests of `restore` | Replaced. The judge of random sources checks the advice to wipe. The root key can no longer open a group whose store has gone, and `blackout_without_the_store.py gone` tests today's way on |
 | 17, 18 | Expected failures of bugs 107, 590 and 731 | Strict |
