@@ -20,6 +20,7 @@ mod footprints;
 mod forgeries;
 mod former_voters;
 mod full_disks;
+mod gateways;
 mod given_up;
 mod growth;
 mod healing;

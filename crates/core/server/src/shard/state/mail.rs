@@ -16,6 +16,7 @@ use types::mail::{Heading, MAX_LIFE, Progress, Sender, Sending, State, Status, T
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, RootPublic, SessionId};
 
 use super::{
+    gateway_stops::Stops,
     mail_marks::{ANY_SENDER, Forgetting, Marks},
     spent_ids::{Fate, MAX_SPENT_IDS, SPENT_ID_BYTES, Spent, SpentIds},
 };
@@ -43,6 +44,9 @@ pub(crate) struct Mailboxes {
     imported_in: u64,
     #[serde(with = "since_v3")]
     pub marks: Marks,
+    /// They are no mail. But like it they belong to a few sessions, and go with those in the pages of a split.
+    #[serde(with = "since_v3")]
+    pub stops: Stops,
     #[serde(skip)]
     totals: Totals,
 }
@@ -56,6 +60,8 @@ pub(crate) struct Part {
     history: u64,
     #[serde(with = "since_v3")]
     marks: Marks,
+    #[serde(with = "since_v3")]
+    stops: Stops,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -129,6 +135,7 @@ pub(crate) enum Change {
         #[serde(serialize_with = "since_v3::variant")] String,
         Option<u64>,
     ),
+    Stops(#[serde(serialize_with = "since_v3::variant")] Stops),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -331,7 +338,9 @@ impl Mailboxes {
 
     pub fn apply(&mut self, dated: &Dated, mut tell: impl FnMut(Changed)) {
         let earliest = dated.time.0.saturating_mul(1 << CHANGE_BITS);
-        self.last_change = self.last_change.max(earliest);
+        if !matches!(dated.change, Change::Stops(_)) {
+            self.last_change = self.last_change.max(earliest);
+        }
         let date = dated.date;
         if let Change::HoldAll = dated.change {
             self.renumber(&mut tell);
@@ -367,6 +376,7 @@ impl Mailboxes {
             }
             Change::Drop(_) => {}
             Change::Import(ref part) => self.import(part),
+            Change::Stops(ref stops) => self.stops.add(stops),
             Change::Clear => *self = Self::default(),
             Change::Spend(session, spent) => self.amend(session, |it| it.spend(spent, date)),
             Change::Mark(ref marks) => {
@@ -529,6 +539,7 @@ impl Mailboxes {
         self.imported_in = if is_alike { part.history } else { 0 };
         self.last_change = self.last_change.max(part.last_change);
         self.marks.add(&part.marks);
+        self.stops.add(&part.stops);
         for (&session, mailbox) in &part.mailboxes {
             if self.of(session).is_none() {
                 let ours = self.mailbox_mut(session);
@@ -553,8 +564,9 @@ impl Mailboxes {
 
     /// Adds a session's mailbox to `part`, and says how many bytes that takes.
     fn copy_to(&self, part: &mut Part, session: SessionId) -> u64 {
+        let of_stops = self.stops.copy_to(&mut part.stops, session);
         let Some(mailbox) = self.mailboxes.get(&session) else {
-            return 0;
+            return of_stops;
         };
         part.mailboxes.insert(session, mailbox.clone());
         part.last_change = self.last_change;
@@ -562,7 +574,7 @@ impl Mailboxes {
             let is_new = part.batches.insert(letter.batch, batch.clone()).is_none();
             letter.bytes() + if is_new { batch.bytes() } else { 0 }
         });
-        mailbox.bytes() + bytes.sum::<u64>()
+        of_stops + mailbox.bytes() + bytes.sum::<u64>()
     }
 
     /// The mailboxes of as many of `sessions` as fit a page of a split, and those sessions. The log is in `history`.
@@ -592,7 +604,7 @@ impl Mailboxes {
 
 impl Part {
     pub fn is_empty(&self) -> bool {
-        self.mailboxes.is_empty() && self.marks == Marks::default()
+        self.mailboxes.is_empty() && self.marks == Marks::default() && self.stops.is_empty()
     }
 }
 

@@ -152,6 +152,7 @@ impl Leader {
     ) {
         let mut session = self.session(id, view);
         self.meter.forgive(id);
+        self.note_where_its_gateway_stops(id, &session, view);
         let record = Record::ReplaceKey {
             session: id,
             public_key,

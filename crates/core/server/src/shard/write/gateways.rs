@@ -1,18 +1,24 @@
 //! How a leader judges a gateway's reports. As for a packet, only the session's next number is saved, and the answer is
 //! withheld until that has committed.
 //!
-//! A session needs no new state for this. A hash of the gateway's name stands where its key would, and the number of its
-//! writer where the salt of its generation would. So revocations, replacements, splits and restores treat it as any other.
+//! A hash of the gateway's name stands where the session's key would, and the number of its writer where the salt of
+//! its generation would. So revocations, splits and restores treat it as any other, and a replacement only adds a [`Stop`].
 
-use directory::ServerId;
+use directory::{GroupVersion, ServerId};
 use types::{BULK_LAG, GatewayBatch, GatewayPart, PartOutcome, ShardAnswer};
-use wire::Position;
+use wire::{Position, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
     Answer, Refusal,
     overload::Class,
-    shard::state::{Command, Run, Stage, entry::Record},
+    shard::state::{
+        Command, Run, Stage,
+        entry::Record,
+        gateway_stops::{Stop, Stops},
+        mail::Change,
+        session::{Session, spoilt},
+    },
 };
 
 /// A writer's number is at most the date in seconds, plus this. So no thief, and no wrong clock, can fence a gateway for long.
@@ -56,7 +62,8 @@ impl Leader {
             return PartOutcome::NOT_NOW;
         }
         let mut session = self.session(id, view);
-        let last_writer = session.generation.get().0 as u32;
+        let mut stop = self.mail.stops().of(id, part.key);
+        let last_writer = session.writer().max(stop.map_or(0, |it| it.writer));
         let bytes = part.reports.iter().map(|it| it.len()).sum();
         let class = Class::of(bytes, part.reports.len() as u8, None);
         let may_wait = class != Class::Fresh && view.headroom.lag >= BULK_LAG;
@@ -74,12 +81,17 @@ impl Leader {
         } else if last_writer == 0
             && unsaved(part, session.position).is_ok_and(|new| new.len() < part.reports.len())
         {
-            // No gateway has written since it was given the vehicle, so those reports may be a tracker's that only look alike.
+            // This gateway is not known to have written, so those reports may be a tracker's that only look alike.
             return PartOutcome::Conflict(session.position);
         } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id) {
             return PartOutcome::NOT_NOW;
-        } else if writer > last_writer {
-            let (generation, supports) = (session.generation.get().successor(writer), 0);
+        }
+        if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
+            stop.resumed = session.position.next;
+            self.change_mail(Change::Stops(Stops::one(id, part.key, *stop)), view);
+        }
+        let (generation, supports) = (session.generation_for(writer), 0);
+        if !session.is_on(generation) {
             session.open(generation, supports);
             self.draft.push(&Record::Open {
                 session: id,
@@ -93,6 +105,10 @@ impl Leader {
             self.settle_doubt(id, &mut session, part.expected, view);
         }
         let position = session.position;
+        let stop = stop.map(|it| self.allowing_for_losses(id, it, view));
+        if let Some(outcome) = stop.and_then(|it| across_an_absence(part, it, position)) {
+            return outcome;
+        }
         let new = match unsaved(part, position) {
             Ok([]) => return PartOutcome::Saved(position, 0),
             Ok(new) => new,
@@ -125,6 +141,55 @@ impl Leader {
         self.change(id, session);
         PartOutcome::Saved(session.position, count)
     }
+
+    /// As for a session in doubt, a stop must not vouch for reports that may have been given up since.
+    fn allowing_for_losses(&self, id: SessionId, mut stop: Stop, view: &LeaderView<'_>) -> Stop {
+        let (lost, applied) = (self.ledger.lost_parts.of(id), &view.state.ledger);
+        let was_noted_since = stop.time <= applied.lost_parts_noted_at
+            || applied.lost_parts != self.ledger.lost_parts;
+        if !lost.is_empty() && lost.start.0 / 1000 <= stop.time.0 / 1000 && was_noted_since {
+            stop.at = spoilt(stop.at);
+        }
+        stop
+    }
+
+    /// Call before a session's key is replaced.
+    pub(super) fn note_where_its_gateway_stops(
+        &mut self,
+        id: SessionId,
+        session: &Session,
+        view: &LeaderView<'_>,
+    ) {
+        if let Some(key) = session.public_key
+            && session.has_a_writer()
+            && self.ledger.version >= GroupVersion::V3
+        {
+            // A gateway that has saved nothing since its last stop may still hold a part from before that.
+            let (last, position) = (self.mail.stops().of(id, key), session.position);
+            let unmoved = last.filter(|it| it.resumed == position.next);
+            let stop = Stop {
+                at: unmoved.map_or(position, |it| it.at),
+                time: unmoved.map_or(session.heard_from(), |it| it.time),
+                writer: session.writer(),
+                resumed: position.next,
+            };
+            self.change_mail(Change::Stops(Stops::one(id, key, stop)), view);
+        }
+    }
+}
+
+/// The answer to a part that begins before the end of what others saved while its gateway did not have the vehicle.
+fn across_an_absence(part: &GatewayPart, stop: Stop, position: Position) -> Option<PartOutcome> {
+    let first = part.expected.filter(|it| *it != position)?.next;
+    if first.max(stop.at.next) >= stop.resumed {
+        return None;
+    }
+    Some(match unsaved(part, stop.at) {
+        _ if first >= stop.at.next => PartOutcome::Conflict(position),
+        Ok([]) => PartOutcome::Saved(stop.at, 0),
+        Ok(_) | Err(PartOutcome::Passed(_)) => PartOutcome::Passed(stop.at),
+        Err(_) => PartOutcome::Conflict(position),
+    })
 }
 
 /// The reports of `part` that follow `position`, if those before them are the very ones that the session has.

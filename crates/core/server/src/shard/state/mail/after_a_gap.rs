@@ -45,7 +45,12 @@ impl Mailboxes {
                     self.keep_result(session, named | OF_THE_GAP, result, dated);
                 }
             }
-            _ => self.apply(dated, |_| {}),
+            _ => {
+                // A gateway's later stop could vouch for reports that were only in the gap.
+                let stops = std::mem::take(&mut self.stops);
+                self.apply(dated, |_| {});
+                self.stops = stops;
+            }
         }
     }
 

@@ -22,6 +22,7 @@ use crate::{
     context::Context,
     shard::state::{
         self, Command,
+        gateway_stops::Stops,
         mail::{Change, Changed, Dated, Mailboxes, Part, Step},
     },
 };
@@ -62,6 +63,10 @@ impl Postbag {
     /// A child's log begins by repeating its parent's last restore, and loses nothing by that.
     pub fn was_imported_in(&self, history: u64) -> bool {
         self.boxes.was_imported_in(history)
+    }
+
+    pub fn stops(&self) -> &Stops {
+        &self.boxes.stops
     }
 
     pub fn count_in(&mut self, counters: &mut Counters) {
@@ -112,7 +117,7 @@ impl Leader {
         self.draft_command(Command::Mail(Box::new(dated)));
     }
 
-    fn change_mail(&mut self, change: Change, view: &LeaderView<'_>) {
+    pub(super) fn change_mail(&mut self, change: Change, view: &LeaderView<'_>) {
         self.draft_mail(change, view.time.max(view.state.time), view.date);
     }
 
@@ -140,7 +145,7 @@ impl Leader {
 
     /// Drafts the mail in a page from the parent. If that `is_first`, any from an earlier `Close` goes.
     pub fn import_mail(&mut self, part: Part, is_first: bool, view: &LeaderView<'_>) {
-        if is_first && !self.mail.boxes.is_empty() {
+        if is_first && !(self.mail.boxes.is_empty() && self.mail.stops().is_empty()) {
             self.change_mail(Change::Clear, view);
         }
         if !part.is_empty() {

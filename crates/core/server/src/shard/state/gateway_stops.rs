@@ -1,0 +1,106 @@
+//! Where each gateway had got to when a vehicle was taken from it.
+//!
+//! If the vehicle is given back, bytes cannot tell the gateway's own last reports from those that a tracker has saved
+//! since. See journal/bug-1366-a-part-is-repeated-after-a-spell-with-a-tracker.md.
+
+use std::collections::BTreeMap;
+
+use keys::GroupTime;
+use serde::{Deserialize, Serialize};
+use wire::{Fingerprint, Generation, Position, SessionId};
+
+use super::session::Session;
+
+/// Eight times the sessions of a shard of the full fleet, in at most 3 MB of each checkpoint. One more displaces the oldest.
+const MAX_STOPS: usize = 32_768;
+/// The most that one takes in a checkpoint.
+const STOP_BYTES: u64 = 80;
+/// A gateway makes no handshakes, so these bits of their count mark its generations. A tracker whose count happens to
+/// have them only leaves a stop that nobody reads.
+const MARK: u64 = 0xff << 32;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    pub at: Position,
+    /// The second in which its last report was saved.
+    pub time: GroupTime,
+    /// The last that wrote.
+    pub writer: u32,
+    /// The number at which the gateway took the vehicle up again. The reports between `at` and this are not its own.
+    pub resumed: u64,
+}
+
+/// By session, and by what it had for a key.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stops(BTreeMap<(SessionId, u64), Stop>);
+
+impl Stops {
+    pub fn one(session: SessionId, key: Fingerprint, stop: Stop) -> Self {
+        Self([((session, key.0.get()), stop)].into())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn of(&self, session: SessionId, key: Fingerprint) -> Option<Stop> {
+        self.0.get(&(session, key.0.get())).copied()
+    }
+
+    pub(super) fn add(&mut self, later: &Self) {
+        self.0.extend(&later.0);
+        while self.0.len() > MAX_STOPS {
+            let oldest = self.0.iter().min_by_key(|(_, it)| it.time);
+            let (&oldest, _) = oldest.expect("there are many");
+            self.0.remove(&oldest);
+        }
+    }
+
+    /// Adds a session's to `part`, and says how many bytes that takes.
+    pub(super) fn copy_to(&self, part: &mut Self, session: SessionId) -> u64 {
+        let its = self.0.range((session, 0)..=(session, u64::MAX));
+        part.0.extend(its.clone());
+        its.count() as u64 * STOP_BYTES
+    }
+}
+
+impl Session {
+    /// The last of a gateway's writers that it has seen since it got its key, or 0.
+    pub fn writer(&self) -> u32 {
+        self.generation.get().0 as u32
+    }
+
+    pub fn generation_for(&self, writer: u32) -> Generation {
+        Generation(self.generation.get().0 >> 32 << 32 | MARK | u64::from(writer))
+    }
+
+    /// Whether a gateway has written, or asked for its position, since it got its key.
+    pub fn has_a_writer(&self) -> bool {
+        self.writer() != 0 && self.is_on(self.generation_for(self.writer()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_forgets_the_oldest_stop_first() {
+        let key = Fingerprint::of(SessionId(0), PublicKey([1; 32]));
+        let (mut stops, session) = (Stops::default(), |time: u64| SessionId(!time));
+        for time in 0..=MAX_STOPS as u64 {
+            let stop = Stop {
+                at: Position::default(),
+                time: GroupTime(time),
+                writer: 1,
+                resumed: 0,
+            };
+            stops.add(&Stops::one(session(time), key, stop));
+        }
+
+        let are_kept = [0, 1].map(|time| stops.of(session(time), key).is_some());
+        assert_eq!((stops.0.len(), are_kept), (MAX_STOPS, [false, true]));
+    }
+}
