@@ -1,5 +1,7 @@
 //! Where an inbox keeps its record: in raw flash, or in a file.
 
+use core::cmp::Reverse;
+
 use super::{InboxRecord, record::Stage};
 use crate::{Flash, FlashError, flash::reading};
 
@@ -20,9 +22,9 @@ const CHUNK_BYTES: usize = 256;
 
 /// An [`InboxStore`] on a range of raw [`Flash`] of its own, with room for at least two records: 8 KiB, and two sectors.
 ///
-/// Each save erases the next slot in a ring, and a command takes four. So two slots of 100,000 cycles last for 50,000
-/// commands, and more slots for longer. One wrong bit in a slot is corrected, and the loss of a whole slot repeats no
-/// command that is finished.
+/// Each save erases the next slot in a ring, and a command takes four, or at times five. So two slots of 100,000 cycles
+/// last for 50,000 commands, and more slots for longer. One wrong bit in a slot is corrected, and the loss of a whole
+/// slot repeats no command that is finished.
 pub struct FlashStore<F> {
     flash: F,
     slot_bytes: u32,
@@ -65,11 +67,13 @@ impl<F: Flash> FlashStore<F> {
         })
     }
 
-    /// The serial and the slot of the last record.
+    /// The serial and the slot of the last record. Of two copies it takes the lower, as that is the later of two slots.
     fn latest(&self, scratch: &mut InboxRecord) -> Result<Option<(u64, u32)>, FlashError> {
         reading::agreed(|| {
             let serial_in = |slot| self.read(slot, scratch).then(|| (scratch.serial(), slot));
-            (0..self.slots).filter_map(serial_in).max()
+            (0..self.slots)
+                .filter_map(serial_in)
+                .max_by_key(|&(serial, slot)| (serial, Reverse(slot)))
         })
     }
 
@@ -79,8 +83,7 @@ impl<F: Flash> FlashStore<F> {
     fn save_the_first(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
         let (scratch, mut has_answered) = (&mut InboxRecord([0; _]), false);
         for slot in 0..self.slots {
-            // A chip that does not answer may still erase, so no two slots in a row are put at risk.
-            if !has_answered && (slot % 2 == 1 || slot + 1 == self.slots) {
+            if !has_answered && !self.is_exposed(slot) {
                 continue;
             } else if self.latest(scratch)?.is_some() {
                 return Err(FlashError::Unsteady);
@@ -89,17 +92,34 @@ impl<F: Flash> FlashStore<F> {
                 self.current = is_alone.then_some(slot);
                 return self.current.map(drop).ok_or(FlashError::Unsteady);
             }
-            self.read(slot, scratch);
-            has_answered |= scratch.0.iter().any(|it| !matches!(it, 0 | 0xff));
+            has_answered |= self.answers(slot);
             // Or a record with one stuck bit would be taken for an earlier one.
             self.erase(slot);
         }
         Err(FlashError::NotWritten)
     }
 
-    fn save_in_the_next(&mut self, record: &InboxRecord, current: u32) -> Result<u32, FlashError> {
-        let slots = self.slots;
-        let mut others = (1..slots).map(|ahead| (current + ahead) % slots);
+    /// Whether a first save may try this slot before the chip has answered. A chip that does not answer may still erase.
+    /// No two in a row are exposed.
+    fn is_exposed(&self, slot: u32) -> bool {
+        slot.is_multiple_of(2) && slot + 1 != self.slots
+    }
+
+    /// A chip that does not answer gives one byte throughout, or noise.
+    fn answers(&self, slot: u32) -> bool {
+        self.addresses(slot).any(|address| {
+            let [mut once, mut again] = [[0; 32]; 2];
+            self.flash.read(address, &mut once);
+            self.flash.read(address, &mut again);
+            once == again && once != [once[0]; _]
+        })
+    }
+
+    /// Tries each slot but the current one, from `first` on.
+    fn save_from(&mut self, first: u32, record: &InboxRecord) -> Result<u32, FlashError> {
+        let (slots, current) = (self.slots, self.current);
+        let ring = (first..first + slots).map(|it| it % slots);
+        let mut others = ring.filter(|slot| Some(*slot) != current);
         let written = others.find(|slot| self.write(*slot, record));
         Ok(*self.current.insert(written.ok_or(FlashError::NotWritten)?))
     }
@@ -112,9 +132,10 @@ impl<F: Flash> FlashStore<F> {
 
     fn write(&mut self, slot: u32, record: &InboxRecord) -> bool {
         self.erase(slot);
-        let mut chunks = self.addresses(slot).zip(record.0.chunks(CHUNK_BYTES));
-        let is_kept = chunks.all(|(address, chunk)| {
-            self.flash.write(address, chunk);
+        let chunks = |it: &Self| it.addresses(slot).zip(record.0.chunks(CHUNK_BYTES));
+        // All of it, since a chip that only misreads would otherwise be left with one copy fewer.
+        chunks(self).for_each(|(address, chunk)| self.flash.write(address, chunk));
+        let is_kept = chunks(self).all(|(address, chunk)| {
             let read_back = &mut [0; CHUNK_BYTES][..chunk.len()];
             self.flash.read(address, read_back);
             read_back == chunk
@@ -145,10 +166,17 @@ impl<F: Flash> InboxStore for FlashStore<F> {
         let Some(current) = self.current else {
             return self.save_the_first(record);
         };
-        let slot = self.save_in_the_next(record, current)?;
-        // The record before would hand the command over again. One copy is enough to succeed.
-        if record.stage() == Stage::Done {
-            let _ = self.save_in_the_next(record, slot);
+        // The record before a finished one would hand the command over again. So a finished one has two copies, and the
+        // first, which is enough to succeed, passes over an exposed slot.
+        let (next, is_finished) = ((current + 1) % self.slots, record.stage() == Stage::Done);
+        let slot = self.save_from(
+            next + u32::from(is_finished && self.is_exposed(next)),
+            record,
+        )?;
+        // Only one of two slots is not exposed, and an open command must leave it free.
+        let is_in_the_way = record.stage() == Stage::Open && (slot, self.slots) == (1, 2);
+        if is_finished || is_in_the_way {
+            let _ = self.save_from(slot + 1, record);
         }
         Ok(())
     }

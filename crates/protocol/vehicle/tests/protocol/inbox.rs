@@ -261,6 +261,80 @@ fn no_spell_of_reading_as_erased_has_a_finished_command_handed_over_again() {
     }
 }
 
+/// Inboxes of two to five slots that have yet to finish the command in the envelope, at each place in their rings.
+fn with_an_open_command() -> impl Iterator<Item = (Bench, Vec<u8>)> {
+    let lives = (2..=5).flat_map(|slots| (0..=slots as u8).map(move |earlier| (slots, earlier)));
+    lives.map(|(slots, earlier)| {
+        let mut bench = Bench::new(8);
+        bench.chip = Chip::new(2 * slots, 8).powered();
+        bench.reboot();
+        for number in 0..earlier {
+            bench.offer(&bench.sign(command(number, 1, b"")));
+            bench.inbox.finish(b"done").unwrap();
+            bench.reboot();
+            bench.run(&[]);
+        }
+        let envelope = bench.sign(command(earlier, 1, b"unlock"));
+        assert_eq!(bench.offer(&envelope), Some(Handled::Received));
+        (bench, envelope)
+    })
+}
+
+/// The receipt for a command that is offered both during a spell which lasts through a reset, and after it.
+fn after_a_reset_in_a_spell(bench: &mut Bench, envelope: &[u8], byte: u8) -> Option<Handled> {
+    bench.chip.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, byte));
+    bench.reboot();
+    assert_eq!(bench.offer(envelope), None);
+    bench.chip.0.borrow_mut().misread = None;
+    (0..3).find_map(|_| bench.offer(envelope))
+}
+
+/// Bug 1609.
+#[test]
+fn no_spell_that_begins_in_a_save_and_outlasts_a_reset_repeats_a_finished_command() {
+    for (mut bench, envelope) in with_an_open_command() {
+        let (sound, mut outcomes) = (bench.chip.copy(), HashSet::new());
+        for reads in (0..40).step_by(3) {
+            bench.chip = sound.powered();
+            bench.reboot();
+            let first = bench.chip.0.borrow().reads + reads;
+            bench.chip.0.borrow_mut().misread = Some(Misread::Spell(first..usize::MAX, 0xff));
+            let is_finished = bench.inbox.finish(b"done").is_ok();
+            outcomes.insert(is_finished);
+            if is_finished {
+                bench.run(&[]);
+                let receipt = after_a_reset_in_a_spell(&mut bench, &envelope, 0xff);
+                assert_eq!(receipt, Some(Handled::Done), "after {reads} reads");
+            }
+        }
+        assert_eq!(outcomes.len(), 2);
+    }
+}
+
+/// Bug 1609.
+#[test]
+fn a_finished_command_that_has_no_second_copy_outlasts_a_spell() {
+    let bytes_a_save = InboxRecord::BYTES.next_multiple_of(2048) + InboxRecord::BYTES;
+    for (mut bench, envelope) in with_an_open_command() {
+        bench.chip.0.borrow_mut().power = bytes_a_save + 3000;
+        bench.inbox.finish(b"done").unwrap();
+
+        let receipt = after_a_reset_in_a_spell(&mut bench, &envelope, 0xff);
+        assert_eq!(receipt, Some(Handled::Done));
+    }
+}
+
+/// Bug 1710.
+#[test]
+fn no_spell_of_garbage_repeats_a_finished_command() {
+    for (mut bench, envelope) in with_an_open_command() {
+        bench.inbox.finish(b"done").unwrap();
+
+        let receipt = after_a_reset_in_a_spell(&mut bench, &envelope, 0x5a);
+        assert_eq!(receipt, Some(Handled::Done));
+    }
+}
+
 #[test]
 fn the_longest_command_and_result_pass_the_narrowest_path() {
     let mut bench = Bench::new(3);

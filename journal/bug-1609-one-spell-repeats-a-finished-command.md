@@ -1,0 +1,17 @@
+# Bug 1609: a spell of erased reads that outlasted a reset repeated a finished command
+
+Status: fixed. Found by a tester of clients and connectors.
+
+**How it showed.** The inbox's chip began to read as erased as `finish` wrote its second copy, and did so through a reset. The command was handed over again. The tester's fuzzer saw it with four slots too.
+
+**Cause.** Flash that seems blank can be tested only by a write, so a first save erases some slots before the chip has answered. The fix of bug 904 *exposed* every other slot to that, and relied on two copies side by side. But a save in a spell erased each other slot in turn, and gave up on it at its first chunk. That left one copy, on any number of slots, and it could be in an exposed one.
+
+**Fix.** The first copy of a finished record goes to a slot that is never exposed. With two slots, an open command leaves that one free. A save also writes a whole record before it reads any back, so one that fails only by a misread leaves a copy. The first change alone was not enough: the save that follows the result's receipt could still erase the safe slot.
+
+To have `finish` fail without its second copy was rejected. With one dead slot of two, the application would be handed its command until the next reset.
+
+**What cannot be fixed.** With two slots, a power cut in a save leaves one record, in either slot. If the chip then reads as erased, and yet erases, it cannot be told from a new one, and whichever slot is tried may be that one. The group has every finished command's result by then, so only a restore or a stolen server would offer one again. Three slots leave two unexposed, and the firmware's guide says so. A write to the unused end of a slot would need no erasure, but its repeat would break the promise of `Flash::write` that the range is erased.
+
+**Cost.** At times a fifth erasure for one command, on two slots. The format is unchanged.
+
+**Tests.** `inbox::no_spell_that_begins_in_a_save_and_outlasts_a_reset_repeats_a_finished_command` and `inbox::a_finished_command_that_has_no_second_copy_outlasts_a_spell`, on two to five slots.
