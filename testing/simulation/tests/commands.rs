@@ -443,6 +443,24 @@ fn a_setting_that_is_replaced_as_it_arrives_is_refused_each_time() {
     assert_eq!(world.commands_handed_to(0).last(), Some(&again));
 }
 
+/// Bug 1608.
+#[test]
+fn a_restore_does_not_change_the_answer_to_the_repeat_of_a_replaced_setting() {
+    let mut world = small(24);
+    world.set_archive(Archive::new("lake".into(), 3));
+    let [first, behind] = [b"1", b"2"].map(|it| world.sign_command([0], "interval", it, HOUR));
+    assert_eq!(submit(&mut world, &first), [None]);
+    world.run_for(SECOND);
+    send(&mut world, 0, "interval", b"3");
+    assert_eq!(submit(&mut world, &behind), [Some(Refused::TooOld)]);
+    world.run_for(2 * TIMEOUT);
+
+    restore(&mut world);
+
+    assert_eq!(submit(&mut world, &behind), [Some(Refused::TooOld)]);
+    assert_eq!(submit(&mut world, &first), [None]);
+}
+
 #[test]
 fn replaced_settings_do_not_cost_a_late_result() {
     let mut world = small(25);

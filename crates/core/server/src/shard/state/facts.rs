@@ -199,6 +199,7 @@ fn of_mailbox(id: SessionId, all: &Mailboxes, facts: &mut Vec<Fact>) {
             signature,
             progress,
             change: _,
+            is_overtaken: _,
         } = letter;
         // A restore takes it that any pending one may have arrived.
         let Progress {

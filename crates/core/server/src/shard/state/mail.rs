@@ -97,6 +97,9 @@ pub(crate) struct Letter {
     /// It is *pending*, and may yet be offered, for as long as it has this.
     pub signature: Option<Box<CommandSignature>>,
     pub progress: Progress,
+    /// It is a setting that was replaced by one which the mailbox had taken before it.
+    #[serde(with = "since_v3")]
+    pub is_overtaken: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -150,6 +153,8 @@ pub(crate) enum Step {
     Release,
     EraseResult,
     Forget,
+    /// Replaces a setting as it arrives.
+    Overtake(#[serde(serialize_with = "since_v3::variant")] ()),
 }
 
 /// A letter that has just changed, for the leader's feed and counters.
@@ -179,6 +184,7 @@ impl Letter {
         let Self {
             signature,
             progress: it,
+            is_overtaken,
             ..
         } = &mut next;
         match (step, it.state) {
@@ -208,6 +214,9 @@ impl Letter {
             (Step::Hold { may_have_arrived }, _) if signature.is_some() => {
                 it.may_have_arrived |= may_have_arrived;
                 it.state = State::Held;
+            }
+            (Step::Overtake(()), State::Queued) if !it.may_have_arrived => {
+                (it.state, *signature, *is_overtaken) = (State::Replaced, None, true)
             }
             (Step::Release, State::Held) => it.state = State::Queued,
             (Step::EraseResult, _) => it.result = None,
@@ -434,6 +443,7 @@ impl Mailboxes {
                     handled: None,
                     result: None,
                 },
+                is_overtaken: false,
             };
             tell(Changed {
                 number: letter.change,

@@ -77,6 +77,7 @@ impl Mailboxes {
             batch,
             change: self.last_change,
             signature: None,
+            is_overtaken: false,
             progress: Progress {
                 state: State::Done,
                 may_have_arrived: true,

@@ -168,9 +168,11 @@ impl Leader {
             let is_its_cause = |(later, its): (&Letter, &Batch)| {
                 its.heading.setting == batch.heading.setting && later.batch < letter.change
             };
-            letter.progress.state == State::Replaced
-                && letter.changed_at() == letter.accepted_at()
-                && !from_it.any(is_its_cause)
+            // Group version 2 has no mark, so it goes by the letter's numbers, which a restore changes.
+            letter.is_overtaken
+                || letter.progress.state == State::Replaced
+                    && letter.changed_at() == letter.accepted_at()
+                    && !from_it.any(is_its_cause)
         })
     }
 
@@ -219,11 +221,16 @@ impl Leader {
         let latest = counts
             .max_by_key(|(_, it)| it.heading.issued)
             .map(|it| it.0.batch);
+        let newest = letters.clone().next_back().map(|it| it.0.batch);
         let replaced = letters.filter(|(letter, batch)| {
             Some(letter.batch) != latest && is_replaceable(letter, batch, name)
         });
         for batch in Vec::from_iter(replaced.map(|it| it.0.batch)) {
-            self.take_step(session, batch, Step::End(State::Replaced), view);
+            let step = match Some(batch) == newest && self.ledger.version >= GroupVersion::V3 {
+                true => Step::Overtake(()),
+                false => Step::End(State::Replaced),
+            };
+            self.take_step(session, batch, step, view);
         }
     }
 
