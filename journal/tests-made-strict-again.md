@@ -5,7 +5,7 @@ A review of 470dfff1 to b816d14c listed 32 tests that had become weaker, eleven 
 | | Test | Outcome |
 |---|---|---|
 | 1 | `restore_from_disks.py fed` | Strict |
-| 2 | Storms of restores | In part. Bug 793 has a scripted case. Seeds 21, 22, 26 and 33 are in no test, and each takes minutes. Seeds 22 and 26 passed at 18ac8720, but any change reshuffles them |
+| 2 | Storms of restores | In part. Bug 793 has a scripted case. Seeds 21, 22, 26 and 33 are in no test, and each takes 2 to 9 minutes of a core. All four passed at 18ac8720, but any change reshuffles them |
 | 3 | `lost_fresh` | Strict. The eased form stays as `lost_fresh_settled` |
 | 4 | The storms' limit on a flood | Not done |
 | 5 | `congestion.rs` | In part |
