@@ -150,6 +150,11 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         self.vehicle.push_all(reports, made - self.started)
     }
 
+    /// Whether reports that were made at these times would have one date, and so lose nothing by being pushed together.
+    pub fn dates_alike(&self, first: Instant, last: Instant) -> bool {
+        (first - self.started).as_secs() == (last - self.started).as_secs()
+    }
+
     /// See [`Vehicle::push_urgent`].
     pub fn push_urgent(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         self.push_urgent_at(report, Instant::now())

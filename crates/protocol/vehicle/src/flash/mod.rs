@@ -310,7 +310,7 @@ impl<F: Flash> FlashOutbox<F> {
     /// that the group has. A hash shows that, but none can be taken across a hole, so it must be remembered.
     /// The hole may come later, and what hid those reports may have left no trace, so every boot is in doubt.
     fn doubt_what_follows(&mut self) -> Result<(), FlashError> {
-        if self.state.doubtful_from == NO_DOUBT && self.state.position.is_some() {
+        if self.back < self.state.doubtful_from && self.state.position.is_some() {
             let saved = self.save(Checkpoint {
                 doubtful_from: self.back,
                 ..self.state

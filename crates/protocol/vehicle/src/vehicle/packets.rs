@@ -154,6 +154,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 return None;
             }
         }
+        if is_urgent && !self.take_place(end) {
+            self.close(now);
+            return None;
+        }
 
         let limit = if is_tight {
             self.flight.path.safe_limit(now)
@@ -218,9 +222,6 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.sent_end = self.sent_end.max(outbox_end);
         if !is_opening && keys.wants_renewal(end.next, now) {
             self.handshakes.request(now);
-        }
-        if let Some(urgent) = self.urgent_mut().filter(|_| is_urgent) {
-            urgent.take_place(end);
         }
         Some(Transmit {
             len,
@@ -291,6 +292,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let (may_date, pointer_bytes) = (self.may_use(Features::AGES), self.pointer_bytes());
         let (path, mut is_tight, mut needs_preface) = (self.flight.path, false, false);
         let newer_from = self.newer_from();
+        let goes_alone = self.has_urgent() && self.urgent.as_ref().is_some_and(|it| it.goes_alone);
         // A packet's last report is taken for its newest, so none that was made after the urgent one goes ahead of it.
         let urgent_made = self.with_urgent(|_, made| made).unwrap_or(u32::MAX);
         let mut take_all = |push: &mut dyn FnMut(&[u8], u32) -> bool| {
@@ -319,7 +321,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             while end.next < until {
                 let index = (end.next - front) as usize;
                 let take_if_ahead = |it: &[u8], made| {
-                    let is_newer = made > urgent_made
+                    let is_newer = goes_alone
+                        || made > urgent_made
                         || made > 0 && self.has_urgent() && end.next >= newer_from;
                     (end.next < self.sent_end || !is_newer).then(|| take(end, it, made))
                 };

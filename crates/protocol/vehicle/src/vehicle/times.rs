@@ -2,9 +2,12 @@
 
 use core::time::Duration;
 
-use wire::{Making, Position, PrivateKey};
+use wire::{Making, PrivateKey};
 
-use super::Vehicle;
+use super::{
+    Vehicle,
+    note::{Note, Released},
+};
 use crate::Outbox;
 
 /// In seconds. A time of 0 means that none was given.
@@ -17,9 +20,7 @@ pub(super) struct Times {
     /// The times of the reports that this boot made before it had a date, and how far that put the clock forward.
     unset: [u32; 2],
     set_by: u32,
-    /// When the last urgent report was pushed. What follows it in that second is dated in the next, and so is not taken to be older.
-    urgent_pushed: u32,
-    /// The same by `now`, in microseconds, if that was in this boot.
+    /// When the last urgent report was pushed, by `now` and in microseconds, if that was in this boot.
     urgent_pushed_us: u64,
     /// How many of the last reports to be pushed were made after it, which dates in whole seconds may not show.
     newer: u32,
@@ -54,20 +55,8 @@ impl Times {
         }
     }
 
-    pub fn on_urgent_pushed(&mut self, made: u32, now: Duration) {
-        (self.urgent_pushed, self.urgent_pushed_us) = (made, now.as_micros() as u64);
-        self.newer = 0;
-    }
-
-    /// [`Self::urgent`], in the place of the urgent outbox's position. No session's hash is like it.
-    pub fn note(end: Position, made: u32) -> Position {
-        let hash = u128::from(made).to_le_bytes();
-        Position { hash, ..end }
-    }
-
-    pub fn read_note(note: Position) -> Option<(u64, u32)> {
-        let made = u128::from_le_bytes(note.hash).try_into().ok()?;
-        Some((note.next.saturating_sub(1), made))
+    pub fn on_urgent_pushed(&mut self, now: Duration) {
+        (self.urgent_pushed_us, self.newer) = (now.as_micros() as u64, 0);
     }
 }
 
@@ -86,22 +75,35 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// The time by the vehicle's clock, which after a boot goes on from its last report at least.
     pub(super) fn date(&mut self, now: Duration) -> u32 {
         if !core::mem::replace(&mut self.times.has_met_the_outbox, true) {
-            let note = self.urgent_outbox().and_then(O::position);
-            let urgent = note.and_then(Times::read_note);
-            let last_urgent = (self.urgent_outbox().and_then(last_made))
-                .or(urgent.map(|(_, made)| made))
-                .unwrap_or(0);
-            // What followed an urgent report may be dated a second ahead, which must not add up over many boots.
-            let last = last_made(&self.outbox)
-                .map(|it| it - u32::from(it.checked_sub(1) == Some(last_urgent)));
-            let last = last.max(self.has_urgent().then_some(last_urgent));
-            self.times.at_boot += last.unwrap_or(0).saturating_sub(self.times.at(now));
-            self.times.urgent_pushed = last_urgent;
-            self.times.urgent = urgent.filter(|(_, made)| *made <= self.times.at(now));
+            self.recall_times(now);
         }
-        let date = self.times.at(now);
-        let is_close = self.times.urgent_pushed.wrapping_sub(date) <= 1;
-        date.saturating_add((is_close && self.times.is_after_urgent(now)).into())
+        self.times.at(now)
+    }
+
+    fn recall_times(&mut self, now: Duration) {
+        let (held, mut last) = (self.held(), last_made(&self.outbox));
+        let newer_from = match self.urgent.as_ref().and_then(|it| it.note()) {
+            Some(Note::Waiting(it)) if self.has_urgent() => it.newer_from,
+            Some(Note::Released(Released {
+                next,
+                made,
+                overtaken,
+            })) if !self.has_urgent() => {
+                // Once those that it overtook have gone, the clock may have begun again.
+                let end = overtaken.map(|it| held.end.min(next + u64::from(it)));
+                let is_current = made <= self.times.at(now)
+                    || end.is_some_and(|end| (next..end).contains(&held.start));
+                self.times.urgent = is_current.then_some((next.saturating_sub(1), made));
+                last = last.max(is_current.then_some(made));
+                end.unwrap_or(held.end) as u32
+            }
+            _ => held.end as u32,
+        };
+        // Holes that were given up may have brought the end nearer.
+        self.times.newer = ((held.end as u32).wrapping_sub(newer_from) as i32).max(0) as u32;
+        let last = last.max(self.urgent_outbox().and_then(last_made));
+        let at_boot = last.unwrap_or(0).saturating_sub(now.as_secs() as u32);
+        self.times.at_boot = self.times.at_boot.max(at_boot);
     }
 
     /// The outbox's reports from this sequence number on are known to be newer than every urgent one.
@@ -111,8 +113,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     /// How far back a newer report is than the outbox's at `seq`, or 0.
     pub(super) fn overtaken_by(&self, seq: u64, made: u32) -> u32 {
-        let is_newer =
-            |(_, newest): &(_, u32)| (1..=*newest).contains(&made) && seq < self.newer_from();
+        let is_newer = |&(_, urgent): &(_, u32)| {
+            made > 0 && (made < urgent || made == urgent && seq < self.newer_from())
+        };
         let newer = self.times.urgent.filter(is_newer);
         newer.map_or(0, |(at, _)| seq.saturating_sub(at).try_into().unwrap_or(0))
     }
@@ -125,12 +128,6 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             self.times.unset = [first.unwrap_or(self.times.at(now)), date];
         }
         date
-    }
-
-    /// The same for an urgent report. It is dated in the next second only if a report before it is.
-    pub(super) fn date_urgent(&mut self, now: Duration) -> u32 {
-        let latest = self.date_report(now);
-        (last_made(&self.outbox).unwrap_or(0)).clamp(self.times.at(now), latest)
     }
 }
 

@@ -3,7 +3,8 @@
 //! A report has no sequence number until it is sent. So an urgent one takes the next, in the same session, and servers
 //! see nothing new. Nothing is sent beyond it until it is saved. The session is therefore always at some run of the
 //! outbox's reports, with or without one urgent report after them, and a position's hash says which. Where the next
-//! report in the outbox has the same bytes the hash cannot say, so the urgent report's place is stored before it is sent.
+//! report in the outbox has the same bytes, or one before it is a hole, the hash cannot say. So the urgent report's
+//! place is stored before it is sent.
 //!
 //! What was sent before must normally be saved first. If that would take more than a packet, the vehicle handshakes, and
 //! opens the new ticket with the urgent report alone. That fences off the rest, and if they got there first it saves nothing.
@@ -12,15 +13,17 @@ use core::{borrow::BorrowMut, time::Duration};
 
 use wire::{Position, PrivateKey};
 
-use super::{Stage, Times, Vehicle};
+use super::{
+    Stage, Vehicle,
+    note::{Note, Released, Waiting},
+};
 use crate::{
     Outbox, PushError,
     collections::{Boxed, boxed},
 };
 
 pub(super) struct Urgent<O> {
-    /// Its position is the session's only while its front report is known to be saved, and to end there. Before that it is
-    /// the [`place`] that the report was last sent to, and afterwards a [note](Times::note).
+    /// Its position is a [`Note`].
     pub outbox: O,
     /// Its front report may have been sent, in this boot or another.
     pub is_in_doubt: bool,
@@ -28,50 +31,63 @@ pub(super) struct Urgent<O> {
     pub opens_at: Option<Position>,
     /// Its one report is saved, but the other outbox cannot store that. The report stays, to account for it after a boot.
     is_kept: bool,
-}
-
-/// Says that the front report was sent to end at `end`. No session's hash is like it.
-fn place(mut end: Position) -> Position {
-    end.hash[8..].fill(u8::MAX);
-    end
+    /// The front report's place could not be stored, so it goes only where no hole can hide it: first of all.
+    pub goes_alone: bool,
 }
 
 impl<O: Outbox> Urgent<O> {
-    /// Call it before sending the front report in a packet that ends at `end`.
-    pub fn take_place(&mut self, end: Position) {
-        self.is_in_doubt = true;
-        if self.outbox.position() != Some(place(end)) {
-            // If this fails, the worst that can follow is that it changes places with a report of the same bytes.
-            let _ = self.store(place(end));
+    fn store(&mut self, note: Note) -> Result<(), O::Error> {
+        self.outbox.release(0, note.into())?; // So that it does not count as a renumbering.
+        self.outbox.number_from(note.into())
+    }
+
+    pub fn note(&self) -> Option<Note> {
+        self.outbox.position().map(Note::from)
+    }
+
+    fn waiting(&self) -> Waiting {
+        match self.note() {
+            Some(Note::Waiting(it)) => it,
+            Some(Note::Saved(end)) => Waiting::UNKNOWN.sent_to(end, true),
+            _ => Waiting::UNKNOWN,
         }
     }
 
-    fn store(&mut self, position: Position) -> Result<(), O::Error> {
-        self.outbox.release(0, position)?; // So that it does not count as a renumbering.
-        self.outbox.number_from(position)
-    }
-
     fn has_place(&self, end: Position) -> bool {
-        self.outbox.position().map(place) == Some(place(end))
+        self.waiting().has_end(end)
     }
 
     /// Where the front report took the session, if an ack has said.
     fn saved_at(&self) -> Option<Position> {
-        let is_a_sessions = |it: &Position| *it != place(*it) && Times::read_note(*it).is_none();
-        self.outbox.position().filter(is_a_sessions)
+        match self.note()? {
+            Note::Saved(end) => Some(end),
+            _ => None,
+        }
     }
 
-    /// Erases the front report, which took the session to `end`, and gives its time.
-    fn release(&mut self, end: Position) -> Result<u32, O::Error> {
-        let made = self
-            .outbox
-            .with_dated_report(0, |_, made| made)
-            .unwrap_or(0);
-        self.outbox.release(1, Times::note(end, made))?;
-        self.is_in_doubt = false;
-        self.outbox
-            .number_from(Times::note(end, made))
-            .map(|()| made)
+    fn push(
+        &mut self,
+        report: &[u8],
+        made: u32,
+        newer_from: u64,
+    ) -> Result<(), PushError<O::Error>> {
+        let before = self.outbox.len();
+        let waiting = match self.note() {
+            Some(Note::Saved(_)) if before > 0 => return self.outbox.push_dated(report, made),
+            _ if before > 0 => self.waiting(),
+            // Storage has lost the last one without a trace, and this one must not inherit its place.
+            Some(Note::Waiting(it)) if !it.is_unsent() => {
+                self.store(Note::Waiting(Waiting::UNKNOWN))?;
+                Waiting::UNKNOWN
+            }
+            _ => Waiting::UNSENT,
+        };
+        let pushed = self.outbox.push_dated(report, made);
+        if self.outbox.len() > before {
+            // Without this, a hole may have one report saved twice.
+            let _ = self.store(Note::Waiting(waiting.followed_from(newer_from)));
+        }
+        pushed
     }
 }
 
@@ -84,10 +100,11 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             outbox,
             opens_at: None,
             is_kept: false,
+            goes_alone: false,
         };
         // This storage was once an ordinary outbox.
-        if let Some(end) = urgent.saved_at().filter(|_| urgent.outbox.is_empty()) {
-            urgent.store(Times::note(end, 0))?;
+        if urgent.saved_at().is_some() && urgent.outbox.is_empty() {
+            urgent.store(Note::Waiting(Waiting::UNSENT))?;
         }
         self.urgent = Some(boxed(urgent));
         let finished = self.finish_release();
@@ -99,13 +116,55 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     /// Takes the last step of `release_with_urgent`, if storage or the power failed before that.
     fn finish_release(&mut self) -> Result<(), O::Error> {
-        let front = self.held().start;
+        let (front, newer_from) = (self.held().start, self.newer_from());
         if let Some(urgent) = self.urgent_mut().filter(|it| !it.outbox.is_empty())
-            && let Some(end) = urgent.saved_at().filter(|it| it.next <= front)
+            && let Some(Position { next, .. }) = urgent.saved_at().filter(|it| it.next <= front)
         {
-            self.times.urgent = Some((end.next.saturating_sub(1), urgent.release(end)?));
+            let made = urgent
+                .outbox
+                .with_dated_report(0, |_, made| made)
+                .unwrap_or(0);
+            let overtaken = Some(newer_from.saturating_sub(next) as u32);
+            let note = match urgent.outbox.len() {
+                1 => Note::Released(Released {
+                    next,
+                    made,
+                    overtaken,
+                }),
+                _ => Note::Waiting(Waiting::UNSENT.followed_from(newer_from)),
+            };
+            urgent.outbox.release(1, note.into())?;
+            (urgent.is_in_doubt, urgent.goes_alone) = (false, false);
+            urgent.outbox.number_from(note.into())?;
+            self.times.urgent = Some((next.saturating_sub(1), made));
         }
         Ok(())
+    }
+
+    /// Says whether the front report may be sent in a packet that ends at `end`.
+    pub(super) fn take_place(&mut self, end: Position) -> bool {
+        let (is_opening, newer_from) = (self.stage == Stage::Opening, self.newer_from());
+        let front = self
+            .outbox
+            .position()
+            .filter(|it| it.next + 1 == end.next && !is_opening);
+        let Some(urgent) = self.urgent.as_mut().map(<Boxed<Urgent<O>>>::borrow_mut) else {
+            return false;
+        };
+        let urgent: &mut Urgent<O> = urgent;
+        let note = Note::Waiting(
+            urgent
+                .waiting()
+                .sent_to(end, is_opening)
+                .followed_from(newer_from),
+        );
+        if urgent.goes_alone || urgent.note() != Some(note) {
+            urgent.goes_alone = urgent.store(note).is_err();
+        }
+        let may_go =
+            !urgent.goes_alone || front.is_some_and(|it| self.outbox.number_from(it).is_ok());
+        urgent.is_in_doubt |= may_go;
+        may_go
     }
 
     /// Where the front report took the session, if an ack has said and it has yet to be erased.
@@ -161,14 +220,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             let _ = self.outbox.position().map(|it| self.outbox.number_from(it));
             let _ = self.finish_release();
         }
-        let (waiting, made) = (self.urgent_reports(), self.date_urgent(now));
+        let (waiting, made) = (self.urgent_reports(), self.date_report(now));
+        let newer_from = self.held().end;
         let pushed = self
             .urgent_mut()
             .ok_or(PushError::Full)?
-            .outbox
-            .push_dated(report, made);
+            .push(report, made, newer_from);
         if self.urgent_reports() > waiting {
-            self.times.on_urgent_pushed(made, now);
+            self.times.on_urgent_pushed(now);
         }
         if self.has_urgent() {
             self.hold.end();
@@ -224,12 +283,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let has_rival = (self.with_urgent(|it, _| position.after(it)))
             .is_some_and(|end| self.is_reached_by_outbox(end));
         // A new place would be stored over the only sign that this one is not the ordinary reports'.
-        let last_place = self.urgent_outbox().and_then(O::position);
-        let last_place = last_place.and_then(|it| self.position_if_sent(it.next)?);
+        let last_place = self.urgent.as_ref().and_then(|it| it.waiting().next());
+        let last_place = last_place.and_then(|it| self.position_if_sent(it)?);
         if let Some(urgent) = self.urgent_mut() {
             let has_rival = has_rival || last_place.is_some_and(|it| urgent.has_place(it));
             let may_open = is_known
                 && !has_rival
+                && !urgent.goes_alone
                 && !urgent.has_place(position)
                 && urgent.saved_at().is_none();
             urgent.opens_at = may_open.then_some(position);
@@ -244,27 +304,40 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Erases the reports that take the session to `end` if the last of them is the urgent one, and says whether it did.
     pub(super) fn release_with_urgent(&mut self, end: Position) -> Result<bool, O::Error> {
         let (front, is_opening) = (self.held().start, self.stage == Stage::Opening);
+        let waiting = self
+            .urgent
+            .as_ref()
+            .map_or(Waiting::UNSENT, |it| it.waiting());
+        let has_place = waiting.has_end(end);
+        let has_vanished = has_place && is_opening && !self.has_urgent();
         // Under an open ticket it follows all that has been sent.
-        let may_be_last = self.is_urgent_in_doubt() && (is_opening || end.next > self.sent_end);
+        let may_be_last =
+            has_vanished || self.is_urgent_in_doubt() && (is_opening || end.next > self.sent_end);
         let before = end.next.checked_sub(1).filter(|_| may_be_last);
         let Some(before) = before.and_then(|seq| self.position_if_sent(seq)) else {
             return Ok(false);
         };
         let count = (end.next - 1 - front) as usize;
-        let has_place = self.urgent.as_ref().is_some_and(|it| it.has_place(end));
         let is_saved = match before.map(|before| self.with_urgent(|it, _| before.after(it) == end))
         {
-            _ if !has_place && self.is_reached_by_outbox(end) => return Ok(false),
+            _ if (has_vanished || !has_place) && self.is_reached_by_outbox(end) => {
+                return Ok(false);
+            }
+            _ if has_vanished => false,
             Some(Some(true)) => true,
-            // No hash can be taken across a hole. Unless this is its place the last may be of either kind, so both are kept.
-            None if is_opening && count <= self.outbox.countable() => has_place,
+            // No hash can be taken across a hole. If the last may be of either kind, both are kept.
+            None if is_opening && count <= self.outbox.countable() => match waiting.is_last_at(end)
+            {
+                Some(false) if end.next <= self.sent_end => return Ok(false),
+                is_last => is_last == Some(true),
+            },
             // The urgent report is itself a hole.
             Some(None) if is_opening => true,
             _ => return Ok(false),
         };
         // Each step is durable before the next, and a boot can tell how far they got.
         if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {
-            urgent.store(end)?;
+            urgent.store(Note::Saved(end))?;
         }
         self.outbox.release(count, end)?;
         self.sent_end = self.sent_end.max(end.next);
@@ -277,6 +350,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// storage has lost.
     pub(super) fn settle_urgent(&mut self, position: Position) -> Result<usize, O::Error> {
         let is_hole = self.has_urgent() && self.with_urgent(|_, _| ()).is_none();
+        let next = Note::Waiting(Waiting::UNSENT.followed_from(self.newer_from()));
         let Some(urgent) = self.urgent_mut() else {
             return Ok(0);
         };
@@ -286,7 +360,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             return Ok(0);
         }
         // The next must not inherit its place.
-        urgent.outbox.release(0, Times::note(position, 0))?;
+        urgent.outbox.release(0, next.into())?;
         urgent.outbox.discard_holes()
     }
 }

@@ -91,6 +91,12 @@ impl Chip {
             .unwrap()
     }
 
+    /// With 0xff, it is as if they had never been written.
+    pub fn wipe(&mut self, range: Range<usize>, byte: u8) {
+        self.bytes[range.clone()].fill(byte);
+        self.is_written[range].fill(byte != 0xff);
+    }
+
     fn movable_bits(&self, at: usize) -> u8 {
         self.stuck
             .iter()

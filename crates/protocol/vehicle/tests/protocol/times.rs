@@ -301,14 +301,38 @@ fn a_report_that_is_pushed_late_keeps_its_time_and_is_not_taken_for_the_newest()
     }
 }
 
+/// Bug 1302.
 #[test]
-#[should_panic = "dated late"]
-fn known_issue_1302_a_report_that_follows_an_urgent_one_in_its_second_is_dated_within_two_seconds()
-{
+fn a_report_that_follows_an_urgent_one_in_its_second_is_dated_within_two_seconds() {
     let mut world = out_of_coverage();
     world.push_urgent(b"here");
     world.push_dated(100);
     world.run_for(ms(30_700));
     return_to_coverage(&mut world);
     assert!(errors(&world).iter().all(|it| *it < 2.1), "dated late");
+}
+
+/// Bug 1361.
+#[test]
+fn the_newest_of_one_second_is_found_after_a_reboot() {
+    for (kinds, online) in (0..32).flat_map(|kinds| (0..6).map(move |it| (kinds, ms(70 * it)))) {
+        let mut world = out_of_coverage();
+        for nth in 0..5 {
+            match kinds >> nth & 1 {
+                1 => world.push_urgent(&[nth]),
+                _ => world.push_dated(700),
+            }
+        }
+        world.reboot();
+        world.link = Link::default();
+        world.run_for(online);
+        world.reboot();
+        world.drain();
+        let last = world.pushed.last().filter(|_| kinds < 16);
+        assert_eq!(
+            &newest(&world),
+            last.unwrap_or(&vec![4]),
+            "{kinds:b} {online:?}"
+        );
+    }
 }

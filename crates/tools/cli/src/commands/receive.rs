@@ -126,6 +126,20 @@ fn pass_over_warnings(outcome: Result<(), ClientError>) -> Result<(), ClientErro
             eprintln!("warning: {warning}");
             Ok(())
         }
+        // Commands fit any path, whatever `send` has left in the outbox.
+        Err(ClientError::TooLongForPath { .. }) => Ok(()),
         outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1606.
+    #[test]
+    fn a_report_that_is_too_long_for_the_path_does_not_stop_it() {
+        assert!(pass_over_warnings(Err(ClientError::TooLongForPath { bytes: 700 })).is_ok());
+        assert!(pass_over_warnings(Err(ClientError::Revoked)).is_err());
     }
 }

@@ -174,7 +174,7 @@ impl Sender {
                 (pushed.is_ok().into(), pushed)
             }
             // A batch has one date.
-            BATCH_LINES if last.made - first.made < Duration::from_secs(1) => client.push_all_at(
+            BATCH_LINES if client.dates_alike(first.made, last.made) => client.push_all_at(
                 self.ready.range(..BATCH_LINES).map(|it| &it.bytes),
                 last.made,
             ),
@@ -305,4 +305,51 @@ fn read_line(input: impl BufRead) -> anyhow::Result<Option<Vec<u8>>> {
         "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes"
     );
     Ok(Some(line))
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{KeyId, PublicKey, RootKey, Secret, SessionId};
+
+    use super::*;
+
+    /// Bug 1602.
+    #[test]
+    fn no_line_shares_the_date_of_one_from_a_later_second() {
+        let (root, key) = (RootKey::from_seed(&[1; 32]), Secret::new([2; 32]));
+        let group = root.sign_handshake_key(KeyId::default(), PublicKey::of(&key), root.public());
+        let (van, folder) = (
+            root.enroll(SessionId(9), key, group),
+            tempfile::tempdir().unwrap(),
+        );
+        let outbox = DiskOutbox::open(folder.path(), &van.certificate, BATCH_LINES).unwrap();
+        let client = Client::to_any("127.0.0.1:9", van, outbox).unwrap();
+        let (now, step) = (Instant::now(), Duration::from_millis(5));
+        let mut times = (200..).map(|nth| now + step * nth);
+        let first = times
+            .find(|it| !client.dates_alike(*it, *it + step))
+            .unwrap();
+        let line = |nth| Line {
+            bytes: b"a".into(),
+            made: first + step * nth as u32,
+        };
+        let mut sender = Sender {
+            client,
+            patience: Duration::ZERO,
+            urgent_prefix: None,
+            input: None,
+            ready: (0..BATCH_LINES).map(line).collect(),
+            taken_early: 0,
+            untaken: None,
+            in_doubt: 0,
+            taken: 0,
+            lost: 0,
+        };
+
+        while sender.take() {}
+
+        let outbox = sender.client.vehicle().outbox();
+        let date = |nth| outbox.with_dated_report(nth, |_, made| made).unwrap();
+        assert!(date(0) < date(1));
+    }
 }
