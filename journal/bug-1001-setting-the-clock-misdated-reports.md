@@ -12,3 +12,5 @@ Firmware had the like when its first date came after some pushes, as from a late
 Neither remainder can be fixed by the library. A clock that is set an hour forward while nothing reads it gives the very readings of an hour more spent off, or asleep, and those must count. The file is now synced, so a power cut does not take it.
 
 The tests are `it_counts_sleeps_and_time_off_but_not_a_setting_of_the_wall_clock` and `a_date_that_comes_late_in_a_boot_does_not_age_the_reports_before_it`.
+
+What remains has `known_issue_1001_a_step_of_the_clock_between_two_dates_ages_no_report`, which is expected to fail.

@@ -11,3 +11,5 @@ To hold the second back would close that, but a dead flash must not stop urgent 
 
 The test is `every_report_that_was_taken_is_saved_once_through_losses_and_power_cuts`, in which one chip may lose power a moment before the other. It has two payloads, with holding, packing and ages.
 The second failure has `so_it_is_if_the_ordinary_flash_takes_no_write_from_an_urgent_reports_ack_until_a_power_cut`.
+
+What remains has `known_issue_1043_so_it_is_if_the_ordinary_flash_takes_no_write_through_two_urgent_reports`, which is expected to fail.

@@ -16,3 +16,5 @@ They count as sent from then on, so a ticket and a sequence number name each exa
 It costs such a vehicle a round trip for every 24 reports, or for each in Python, and a server up to 65,536 entries. Up to 24 reports still lose their times if the route changes or the server restarts after their preface.
 
 The tests are `so_it_does_on_a_path_that_has_room_only_for_the_reports`, `a_report_keeps_its_time_whenever_a_spell_of_long_packets_being_lost_ends`, `test_its_time_and_the_way_to_the_newest_go_ahead_of_it` and `vehicles/newest_is_old_near_the_paths_limit.py`.
+
+The change of route has `known_issue_1326_a_report_that_only_just_fits_keeps_its_time_if_the_route_changes`, which is expected to fail.

@@ -15,3 +15,5 @@ On such a link each flight costs a handshake and a second round trip.
 The test showed bug 1042. A vehicle heeded Expired only for a packet that it had not yet sent again. With a round trip of over 8 s it therefore never recovered from a fresh rekey. Both vehicles now heed it for any packet that they remember.
 
 The tests are `a_link_on_which_every_ack_comes_too_late_still_gets_its_reports_acknowledged`, `the_handshake_that_a_late_forgery_draws_erases_nothing` and `so_it_is_when_many_acks_come_too_late`.
+
+What remains has `known_issue_847_a_vehicle_is_renumbered_on_a_link_whose_acks_all_come_too_late`, which is expected to fail.

@@ -165,3 +165,22 @@ fn so_it_is_if_the_ordinary_flash_takes_no_write_from_an_urgent_reports_ack_unti
         );
     }
 }
+
+#[test]
+#[should_panic = "renumbered"]
+fn known_issue_1043_so_it_is_if_the_ordinary_flash_takes_no_write_through_two_urgent_reports() {
+    let mut tracker = Tracker::new(2);
+    tracker.push(false);
+    (0..20).for_each(|_| tracker.step(0.0));
+    tracker.chips[0].0.borrow_mut().is_locked = true;
+    for _ in 0..2 {
+        tracker.push(true);
+        (0..100).for_each(|_| tracker.step(0.0));
+    }
+    assert_eq!(tracker.vehicle.pending(), 0);
+
+    tracker.reboot();
+    tracker.push(false);
+    (0..100).for_each(|_| tracker.step(0.0));
+    assert!(!tracker.was_renumbered, "renumbered");
+}

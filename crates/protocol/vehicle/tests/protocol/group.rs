@@ -69,7 +69,7 @@ pub struct Session {
     generation: Generation,
     opened_at: u64,
     /// The same as `made`, by generation and short sequence number.
-    prefaces: std::collections::BTreeMap<(u64, u16), (f64, u32)>,
+    pub prefaces: std::collections::BTreeMap<(u64, u16), (f64, u32)>,
 }
 
 impl Session {

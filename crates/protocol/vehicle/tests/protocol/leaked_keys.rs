@@ -246,3 +246,17 @@ fn the_handshake_that_a_late_forgery_draws_erases_nothing() {
     assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }));
     assert_eq!(world.vehicle.pending(), 1);
 }
+
+#[test]
+#[should_panic = "the outbox never emptied"]
+fn known_issue_847_a_vehicle_is_renumbered_on_a_link_whose_acks_all_come_too_late() {
+    let mut world = World::connected(1, HOUR);
+    let earlier = world.vehicle.outbox().clone();
+    world.report_every(secs(1), 3);
+    world.drain();
+    world.reboot_with(earlier);
+    world.link.extra = secs(6);
+
+    world.report_every(secs(1), 1);
+    world.drain();
+}

@@ -336,3 +336,37 @@ fn the_newest_of_one_second_is_found_after_a_reboot() {
         );
     }
 }
+
+#[test]
+#[should_panic = "misdated"]
+fn known_issue_1001_a_step_of_the_clock_between_two_dates_ages_no_report() {
+    let mut world = out_of_coverage();
+    world.vehicle.set_date(HOUR, secs(0));
+    push_every_5_s(&mut world, 1);
+    world.vehicle.set_date(2 * HOUR, secs(0));
+    return_to_coverage(&mut world);
+    assert!(errors(&world).iter().all(|it| *it >= 0.0), "misdated");
+}
+
+#[test]
+#[should_panic = "dated at its arrival"]
+fn known_issue_1326_a_report_that_only_just_fits_keeps_its_time_if_the_route_changes() {
+    let mut world = out_of_coverage();
+    world.push_dated(218);
+    world.run_for(secs(200));
+    world.link = Link {
+        mtu: Some(256),
+        ..Link::default()
+    };
+    while world.group.session.prefaces.is_empty() {
+        assert!(world.vehicle.pending() > 0);
+        world.run_for(ms(1));
+    }
+    // Another server has none.
+    world.group.session.prefaces.clear();
+    world.assert_all_saved_once();
+    assert!(
+        errors(&world).iter().all(|it| *it < 6.1),
+        "dated at its arrival"
+    );
+}

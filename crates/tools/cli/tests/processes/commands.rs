@@ -163,6 +163,21 @@ fn an_urgent_line_does_not_wait_behind_lines_that_a_full_outbox_cannot_take() {
 }
 
 #[test]
+#[should_panic = "the urgent line waited"]
+fn known_issue_1006_nor_does_it_wait_behind_any_number_of_them() {
+    let group = Group::new();
+    group.run("enroll van");
+    let nowhere = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let to = nowhere.local_addr().unwrap();
+    let send = format!("send van --to {to} --patience 3 --urgent SOS");
+    let said = group
+        .start(&send, &("a\n".repeat(40_500) + "SOS\n"))
+        .fails();
+    assert_mentions(&said, &["the 20,000 lines"]);
+    assert!(said.contains("1 urgent line"), "the urgent line waited");
+}
+
+#[test]
 fn readers_are_told_when_a_report_was_made_and_which_is_the_newest() {
     let mut group = Group::new();
     group.run("enroll van");
