@@ -237,8 +237,15 @@ impl Lane {
         self.unanswered.retain_mut(|sent| {
             if sent.fate == Fate::Lost {
                 let mut bytes = Vec::new();
-                waiting_in(&sent.batch.bytes, pending)
-                    .for_each(|it| encoding::put(&it, &mut bytes));
+                for it in waiting_in(&sent.batch.bytes, pending) {
+                    let (mut older, mut it) = (Vec::new(), it);
+                    if let Forwarded::Packet { packet, .. } | Forwarded::Opening { packet, .. } =
+                        &mut it
+                    {
+                        packet.reports = packet.reports.after(now - sent.first_at, &mut older);
+                    }
+                    encoding::put(&it, &mut bytes);
+                }
                 if !bytes.is_empty() {
                     (sent.fate, sent.last_at, self.last_sent_at) = (Fate::Unknown, now, now);
                     resend(bytes.into());
@@ -284,4 +291,86 @@ pub(super) fn waiting_in<'a>(
     pending: &Pending,
 ) -> impl Iterator<Item = Forwarded<'a>> {
     Forwarded::all_in(batch).filter(|it| pending.is_waiting(it.id()))
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Making, Secret, SessionId, ShardId, ShortSeq, Tag};
+
+    use super::{
+        super::pending::{About, Place, Rank, Slot, ToAnswer},
+        *,
+    };
+    use crate::{ReturnPath, messages::Packet, shard::state::Run};
+
+    /// Bug 1603.
+    #[test]
+    fn a_resent_packets_reports_age_while_it_waits() {
+        let (making, mut run) = (
+            Making {
+                age_s: 5,
+                overtaken_by: 0,
+            },
+            Vec::new(),
+        );
+        let packet = Packet {
+            session: SessionId(1),
+            generation: Default::default(),
+            epoch: Default::default(),
+            first: ShortSeq(1),
+            supports: 0,
+            class: Class::Fresh,
+            is_falling_behind: false,
+            reports: Run::append_made([(making, &b"a"[..])].into_iter(), &mut run),
+        };
+        let (address, start) = (([127, 0, 0, 1], 1).into(), Duration::ZERO);
+        let (mut lane, mut pending) = (Lane::starting_at(1, start), Pending::default());
+        pending.push(Slot {
+            arrived: start,
+            path: ReturnPath {
+                vehicle: address,
+                to: address,
+                router: None,
+            },
+            place: Place {
+                shard: ShardId(0),
+                batch: lane.push(&Forwarded::Packet { id: 0, packet }, None, start),
+            },
+            about: About::Packet {
+                packet: ToAnswer {
+                    session: packet.session,
+                    generation: packet.generation,
+                    first: packet.first,
+                    epoch: packet.epoch,
+                    ack_key: Secret::new([0; 32]),
+                    packet_number: 0,
+                    tag: Tag([0; 16]),
+                    reports: 1,
+                    bytes: 0,
+                    mail: None,
+                    plain_bytes: 0,
+                },
+                rank: Rank {
+                    class: packet.class,
+                    streak: 0,
+                    left_out: 0,
+                    ends_a_flight: false,
+                },
+                verdict: None,
+            },
+        });
+        lane.send(true, start);
+
+        let mut ages = Vec::new();
+        for now in [2, 4].map(Duration::from_secs) {
+            lane.lose(|_| true);
+            lane.settle(&pending, now, |batch| {
+                if let Some(Forwarded::Packet { packet, .. }) = Forwarded::all_in(&batch).next() {
+                    ages.extend(packet.reports.made().map(|it| it.0.age_s));
+                }
+            });
+        }
+
+        assert_eq!(ages, [7, 9]);
+    }
 }

@@ -1,5 +1,7 @@
 //! A session's consecutive reports, as they travel from a receiver to the leader and into the log.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use wire::Making;
 
@@ -38,6 +40,24 @@ impl<'a> Run<'a> {
             buffer.extend_from_slice(report);
         }
         Self(&buffer[start..])
+    }
+
+    /// The same reports, once they have waited so long in a server. An age counts back from when the leader takes them.
+    pub fn after<'b>(self, wait: Duration, buffer: &'b mut Vec<u8>) -> Run<'b>
+    where
+        'a: 'b,
+    {
+        if wait.as_secs() == 0 {
+            return self;
+        }
+        let older = self.made().map(|(mut making, report)| {
+            if making.age_s > 0 {
+                let age_s = u64::from(making.age_s) + wait.as_secs();
+                making.age_s = age_s.min(Making::MAX_AGE_S.into()) as u32;
+            }
+            (making, report)
+        });
+        Run::append_made(older, buffer)
     }
 
     /// Takes a run of `count` reports from the front of `bytes`.

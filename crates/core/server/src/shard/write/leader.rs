@@ -482,7 +482,7 @@ impl Leader {
         loop {
             let verdict = if let Some(held) = self.reorder.take_ready(session, next) {
                 self.judge_held(&held, view)
-            } else if let Some(kept) = self.reorder.take_kept(session, next) {
+            } else if let Some(kept) = self.reorder.take_kept(session, next, view.now) {
                 let verdict = self.judge_packet(kept.requester, kept.packet(), None, view);
                 // No receiver will hear of these, and count them.
                 if let Verdict::Saved { saved_now, .. } = verdict {

@@ -39,6 +39,7 @@ pub(crate) struct Held {
     class: Class,
     is_falling_behind: bool,
     reports: Vec<u8>,
+    came_at: Duration,
 }
 
 impl Held {
@@ -119,6 +120,7 @@ impl Reorder {
                 class,
                 is_falling_behind,
                 reports: reports.0.to_vec(),
+                came_at: now,
             },
             now + HOLD,
         );
@@ -131,8 +133,11 @@ impl Reorder {
     }
 
     /// The same, of those that have had their answers.
-    pub fn take_kept(&mut self, session: SessionId, next: u64) -> Option<Held> {
-        self.kept.take_ready(session, next)
+    pub fn take_kept(&mut self, session: SessionId, next: u64, now: Duration) -> Option<Held> {
+        let mut kept = self.kept.take_ready(session, next)?;
+        let wait = now.saturating_sub(kept.came_at);
+        kept.reports = Run(&kept.reports).after(wait, &mut Vec::new()).0.to_vec();
+        Some(kept)
     }
 
     /// A packet that must now be answered.
@@ -172,5 +177,48 @@ impl Packets {
         self.by_slot
             .range((session, 0, 0)..=(session, first_seq, u64::MAX))
             .map(|(slot, _)| *slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::ServerId;
+    use wire::Making;
+
+    use super::*;
+    use crate::messages::Origin;
+
+    /// Bug 1603.
+    #[test]
+    fn a_kept_packets_reports_age_while_it_waits() {
+        let (making, mut run) = (
+            Making {
+                age_s: 5,
+                overtaken_by: 0,
+            },
+            Vec::new(),
+        );
+        let packet = Packet {
+            session: SessionId(1),
+            generation: Default::default(),
+            epoch: Default::default(),
+            first: ShortSeq(1),
+            supports: 0,
+            class: Class::Fresh,
+            is_falling_behind: false,
+            reports: Run::append_made([(making, &b"a"[..])].into_iter(), &mut run),
+        };
+        let (server, second) = (ServerId(1), Duration::from_secs(1));
+        let requester = Requester {
+            origin: Origin { server, run: 0 },
+            through: server,
+        };
+        let mut reorder = Reorder::default();
+        reorder.hold(requester, 0, packet, 0, second);
+        reorder.take_overdue(second + HOLD).unwrap();
+
+        let kept = reorder.take_kept(packet.session, 1, 3 * second).unwrap();
+
+        assert_eq!(kept.packet().reports.next_made().unwrap().0.age_s, 7);
     }
 }
