@@ -34,6 +34,10 @@ def main():
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("seconds", type=int, nargs="?", default=120)
     parser.add_argument("--restore", choices=["none", "archive", "disks"], default="none")
+    # Each adds a fault or a workload that ../README.md describes. They are off by default, since most lengthen a run
+    # and some exclude others. Turn one on after a change to what it tests.
+    # `booted` does nothing without `--restore disks`, which doubles the run. The storms of restores have that fault too.
+    # `alike` is off since only unique payloads show which report was lost or moved. The storms have `--alike` too.
     parser.add_argument(
         "--also",
         nargs="+",

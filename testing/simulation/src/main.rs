@@ -16,9 +16,13 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Run storms of restores and recoveries instead. Each takes far longer.
+    // Off by default for that reason. Turn it on after a change to backups, restores or recoveries.
     #[arg(long)]
     restores: bool,
     /// Have most vehicles make only one or two different reports, and some of those urgent.
+    // It finds faults that take equal bytes for the same report. Off by default, since the checks can tell which report was
+    // lost or moved only if each is unique. tests/storms.rs runs a few seeds. Turn it on after a change to what a vehicle
+    // erases. See journal/bug-840-an-urgent-report-was-erased-for-an-equal-one.md.
     #[arg(long, conflicts_with = "restores")]
     alike: bool,
     #[command(flatten)]
