@@ -17,4 +17,4 @@ Status: fixed. Found by a tester of the fixes to mailboxes and restores.
 
 **Cost.** For 30 days after a restore or an unsafe recovery, `cancel` fails for new commands too, and says to give `--force`. In that time `expired`, `replaced` and `revoked` speak only for the history that is left.
 
-**Tests.** `commands::a_command_that_a_restore_lost_cannot_be_cancelled_and_its_repeat_gets_its_result`, `commands::cancels_succeed_again_once_all_that_a_restore_lost_has_expired` and `mailboxes/command_after_the_backup.py cancel`. The recorder's judge used to excuse this bug, and no longer does.
+**Tests.** `commands::a_command_that_a_restore_lost_cannot_be_cancelled_and_its_repeat_gets_its_result`, `commands::cancels_succeed_again_once_all_that_a_restore_lost_has_expired` and `mailboxes/command_after_the_backup.py cancel`. The recorder's judge used to excuse this bug, and no longer does. It showed that the first form of this fix also doubted a cancelled command that the mailbox had forgotten.

@@ -1003,6 +1003,23 @@ fn cancels_succeed_again_once_all_that_a_restore_lost_has_expired() {
     assert_eq!(cancel_as(&mut world, "dispatch", sending.heading.id), None);
 }
 
+#[test]
+fn a_restore_casts_no_doubt_on_a_cancel_that_it_kept() {
+    let mut world = small(44);
+    world.set_archive(Archive::new("lake".into(), 3));
+    let id = send(&mut world, 0, "", b"unlock");
+    cancel_as(&mut world, "dispatch", id);
+    world.run_for(2 * TIMEOUT);
+    restore(&mut world);
+    assert_eq!(cancel_as(&mut world, "dispatch", id), None);
+
+    (0..34).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
+    assert_eq!(
+        cancel_as(&mut world, "dispatch", id),
+        Some(Refused::NoSuchCommand)
+    );
+}
+
 fn follow(world: &mut World, after: u64, only_from: Option<&str>) -> mail::Answer {
     let (shard, only_from) = (world.shard_of(0), only_from.map(Into::into));
     let cursor = mail::Cursor { shard, after };

@@ -82,8 +82,8 @@ impl SpentIds {
                 .any(|(fate, until)| fate.may_have_arrived() && date < *until)
     }
 
-    pub fn is_answered(&self, id: CommandId, date: WallTime) -> bool {
-        self.with(id, date).any(|it| it.fate == Fate::Answered)
+    pub fn has(&self, id: CommandId, fate: Fate, date: WallTime) -> bool {
+        self.with(id, date).any(|it| it.fate == fate)
     }
 
     pub fn unanswered(&self, id: CommandId, date: WallTime) -> Option<Spent> {

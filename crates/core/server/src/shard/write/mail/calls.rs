@@ -15,6 +15,7 @@ use crate::{
     shard::state::{
         Command,
         mail::{Batch, Change, Letter, Mailbox, Mailboxes, PENDING_LETTER_BYTES, Step},
+        spent_ids::Fate,
     },
 };
 
@@ -261,9 +262,11 @@ impl Leader {
         let letters = Vec::from_iter(letters.map(|(it, _)| (it.batch, may_have_arrived(it))));
         let known = self.session(session, view);
         let unknown = wanted.id.filter(|_| letters.is_empty());
-        let may_have_arrived = match unknown.zip(self.mail.boxes.of(session)) {
-            _ if unknown.is_some() && view.time < end_of_doubt => true,
-            Some((id, mailbox)) => mailbox.spent.may_have_arrived(id, view.date),
+        let spent = self.mail.boxes.of(session).map(|it| &it.spent);
+        let may_have_arrived = match unknown {
+            Some(id) if spent.is_some_and(|it| it.may_have_arrived(id, view.date)) => true,
+            Some(id) if spent.is_some_and(|it| it.has(id, Fate::Cancelled, view.date)) => false,
+            Some(_) => view.time < end_of_doubt,
             None => letters.iter().any(|it| it.1),
         };
         let is_full = self.mail.boxes.totals().bytes > MAX_BYTES_FOR_CANCELS;

@@ -67,7 +67,7 @@ impl Leader {
         let boxes = &self.mail.boxes;
         let spent = boxes.of(session).map(|it| &it.spent);
         let forgotten = spent.and_then(|it| it.unanswered(id, view.date));
-        let is_a_repeat = spent.is_some_and(|it| it.is_answered(id, view.date));
+        let is_a_repeat = spent.is_some_and(|it| it.has(id, Fate::Answered, view.date));
         if forgotten.is_none() && (is_a_repeat || self.last_loss(view).is_none()) {
             return true;
         }
