@@ -146,6 +146,16 @@ class CommandJudge:
     def is_after_a_loss(self, e):
         return self.h(e) or any(it["t0"] < e["t1"] for it in self.main.of["unsafe_recovery_ended"])
 
+    def may_have_lost_its_letter(self, command, e):
+        if (
+            self.h(e)
+            and command.signed_at < self.main.restarted
+            and not command.first() < self.main.copied < NEVER
+        ):
+            return True
+        recoveries = self.main.of["unsafe_recovery_ended"]
+        return any(command.signed_at < it["t1"] and it["t0"] < e["t1"] for it in recoveries)
+
     def may_be_forgotten(self, command, e):
         """A mailbox keeps those that ended last. An erasure, or a restore's loss, can change that order."""
         pending_at = max(it for it in command.pending_at if it < e["t1"])
@@ -200,9 +210,10 @@ class CommandJudge:
         for it in e["told"]:
             command, state = self.command(it), it["state"]
             facts = {"setting": "", **it}
-            is_only_a_result = state == "done" and not it["sender"] and self.is_after_a_loss(e)
+            is_only_a_result = state == "done" and not it["sender"]
             if not command or not any(
                 is_only_a_result
+                and self.may_have_lost_its_letter(command, e)
                 or all(facts[key] == value for key, value in content.items() if key != "payload")
                 for content in command.contents
             ):
