@@ -85,6 +85,11 @@ pub struct Tuning {
     // disk to itself. Turn it on when the disk is shared. See journal/running-out-of-disk.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity_mib: Option<u64>,
+    /// The most memory that a peer's checkpoint may take, if that is to be over 768.
+    // It lets a replica join a shard of many millions of vehicles. Off by default, since a stolen peer can then take that
+    // much memory. Turn it on when the log asks for it. See journal/bug-1578-a-very-large-shard-took-no-replica.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_checkpoint_mib: Option<usize>,
 }
 
 impl Default for Tuning {
@@ -95,6 +100,7 @@ impl Default for Tuning {
             repair_mib_per_s: 64,
             replace_after_s: 300,
             capacity_mib: None,
+            max_checkpoint_mib: None,
         }
     }
 }
@@ -173,6 +179,7 @@ impl Config {
             repair_mib_per_s,
             replace_after_s,
             capacity_mib,
+            max_checkpoint_mib,
         } = self.tuning;
         let rules = [
             (
@@ -190,6 +197,10 @@ impl Config {
             (
                 capacity_mib.is_none_or(|mib| mib >= 64),
                 "set tuning.capacity_mib to 64 or more",
+            ),
+            (
+                max_checkpoint_mib.is_none_or(|mib| mib >= 768),
+                "set tuning.max_checkpoint_mib to 768 or more",
             ),
             (
                 replace_after_s > 0,

@@ -76,8 +76,13 @@ impl Process {
             .tuning
             .capacity_mib
             .map(|mib| mib.saturating_mul(1 << 20));
-        let data_dir =
-            DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
+        let mut tuning = storage::Tuning::default();
+        if let Some(mib) = config.tuning.max_checkpoint_mib {
+            tuning.checkpoint_limit.0 = mib.saturating_mul(1 << 20);
+        }
+        let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?
+            .with_capacity(capacity_bytes)
+            .with_tuning(tuning);
         log_data_dir(&data_dir);
         if data_dir.has_yet_to_begin().unwrap_or(data_dir.was_empty()) {
             let checkpoints =

@@ -1,7 +1,9 @@
-//! Sizes and intervals that no operator sets. The simulation shrinks them, so that in a minute a few
+//! Sizes and intervals that no operator sets, but for one. The simulation shrinks them, so that in a minute a few
 //! kilobytes meet all that a server's gigabytes meet in a day.
 
 use std::time::Duration;
+
+use crate::copy::CheckpointLimit;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
@@ -35,6 +37,8 @@ pub struct Tuning {
     pub layout_bytes_apart: usize,
     /// It takes a steady poll of the store, which the simulation has no second group to need.
     pub answers_roll_calls: bool,
+    /// An operator may raise it.
+    pub checkpoint_limit: CheckpointLimit,
 }
 
 impl Default for Tuning {
@@ -55,6 +59,7 @@ impl Default for Tuning {
             sessions_in_a_base: 2000,
             layout_bytes_apart: 16 << 10,
             answers_roll_calls: true,
+            checkpoint_limit: CheckpointLimit::USUAL,
         }
     }
 }

@@ -12,8 +12,7 @@ use host::{sync::Mutex, time::Instant};
 use types::{BULK_LAG, Credit};
 
 use super::{
-    CopyError, Dial, MAX_MESSAGE_BYTES, MAX_RANGE_BYTES, Reply, Request, Stream, receive_reply,
-    send,
+    CheckpointLimit, CopyError, Dial, MAX_RANGE_BYTES, Reply, Request, Stream, receive_reply, send,
 };
 use crate::lock;
 
@@ -29,6 +28,7 @@ const COPY_LAG: Duration = BULK_LAG.checked_div(2).unwrap();
 
 pub struct Peers {
     dial: Dial,
+    checkpoint_limit: CheckpointLimit,
     /// At most one for each thread and peer.
     idle: Mutex<Vec<Idle>>,
     credits: Mutex<BTreeMap<ServerId, Credit>>,
@@ -42,9 +42,10 @@ struct Idle {
 }
 
 impl Peers {
-    pub fn new(dial: Dial) -> Self {
+    pub fn new(dial: Dial, checkpoint_limit: CheckpointLimit) -> Self {
         Self {
             dial,
+            checkpoint_limit,
             idle: Mutex::default(),
             credits: Mutex::default(),
             began: Instant::now(),
@@ -54,8 +55,10 @@ impl Peers {
     pub fn ask(&self, peer: ServerId, request: &Request) -> Result<Reply, CopyError> {
         self.on_a_stream(peer, |stream| {
             send(stream, request)?;
-            let bytes = match receive_reply(stream, request)? {
-                Reply::Held(bytes) if bytes > MAX_MESSAGE_BYTES => return Err(CopyError::TooLong),
+            let bytes = match receive_reply(stream, request, self.checkpoint_limit)? {
+                Reply::Held(bytes) if bytes > self.checkpoint_limit.message_bytes() => {
+                    return Err(CopyError::TooLong);
+                }
                 Reply::Held(bytes) => bytes,
                 reply => return Ok(reply),
             };
@@ -67,7 +70,7 @@ impl Peers {
                 };
                 framed.extend_from_slice(&part);
             }
-            receive_reply(&mut Cursor::new(framed), request)
+            receive_reply(&mut Cursor::new(framed), request, self.checkpoint_limit)
         })
     }
 
@@ -103,7 +106,7 @@ impl Peers {
             let Some(&(ref request, len, sent_at)) = asked.front() else {
                 return Ok(());
             };
-            replies.push(receive_reply(stream, request)?);
+            replies.push(receive_reply(stream, request, self.checkpoint_limit)?);
             asked.pop_front();
             self.with_credit(peer, |credit| {
                 credit.refund(len);

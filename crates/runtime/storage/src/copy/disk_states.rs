@@ -87,5 +87,5 @@ fn ask(peer: ServerId, after: u64, dial: &Dial) -> Option<Reply> {
     let mut stream = dial(peer, TIMEOUT).ok()?;
     let request = Request::DiskStates { after };
     send(&mut *stream, &request).ok()?;
-    receive_reply(&mut *stream, &request).ok()
+    receive_reply(&mut *stream, &request, super::CheckpointLimit::USUAL).ok()
 }

@@ -7,7 +7,7 @@ use directory::ServerId;
 use replication::Index;
 use server::Checkpoint;
 
-use super::{Reply, Request};
+use super::{CopyError, Reply, Request};
 use crate::{disk::replica::Replica, shared::Shared};
 
 /// The first checkpoint above `after` that `from`, or failing that another holder, can give.
@@ -39,6 +39,11 @@ pub fn fetch(
                 return Some(checkpoint);
             }
             Ok(_) => {}
+            Err(CopyError::TooLong) => tracing::warn!(
+                "cannot fetch {log} from server {peer}, as its checkpoint is too large. If it really has millions of \
+                 vehicles, set tuning.max_checkpoint_mib to {}, and restart this server",
+                2 * (shared.data_dir.tuning().checkpoint_limit.0 >> 20)
+            ),
             Err(error) => tracing::warn!("cannot fetch {log} from server {peer}: {error}"),
         }
         None

@@ -32,18 +32,29 @@ use crate::{
     pacing::Throttle,
 };
 
-/// A true checkpoint takes under 128 bytes a vehicle, however they are named, and under half that as a rule. Memory is
-/// taken only as the bytes arrive.
-const MAX_MESSAGE_BYTES: u32 = 256 << 20;
-/// A checkpoint is compressed, so a false one could unpack to thousands of times its length. This is room for one shard of
-/// five million vehicles, where the design has two million in all its shards together.
-const MAX_UNPACKED_BYTES: usize = 768 << 20;
+/// Memory is taken only as the bytes arrive.
+const MAX_INDEXES_BYTES: u32 = 256 << 20;
 /// A directory must fit in a frame, which is this long.
 const MAX_DIRECTORY_BYTES: u32 = 64 << 20;
 /// Several times the longest request, and all that a reply has besides a range.
 const MAX_FIELDS_BYTES: u32 = 1024;
 /// The most of a piece that one request may ask for. It fills a 20 ms round trip at 200 MB/s.
 pub const MAX_RANGE_BYTES: usize = 4 << 20;
+
+/// The most bytes that a peer's checkpoint may unpack to. It is compressed, so a false one could unpack to thousands of
+/// times its length.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckpointLimit(pub usize);
+
+impl CheckpointLimit {
+    /// Room for one shard of five million vehicles, where the design has two million in all its shards together.
+    pub const USUAL: Self = Self(768 << 20);
+
+    /// A true checkpoint is sent in under 128 bytes a vehicle, however they are named, and under half that as a rule.
+    fn message_bytes(self) -> u32 {
+        (self.0 / 3).try_into().unwrap_or(u32::MAX)
+    }
+}
 
 /// A blocking, authenticated connection to a peer, whose reads and writes time out.
 pub trait Stream: Read + Write + Send {}
@@ -159,14 +170,18 @@ fn receive_request(stream: &mut dyn Stream) -> Result<Request, CopyError> {
 }
 
 /// It may take no more memory than a true answer to `request` could.
-fn receive_reply(stream: &mut dyn Stream, request: &Request) -> Result<Reply, CopyError> {
+fn receive_reply(
+    stream: &mut dyn Stream,
+    request: &Request,
+    limit: CheckpointLimit,
+) -> Result<Reply, CopyError> {
     // Which of `Reply`'s variants answers it, besides `Nothing`.
     const NOTHING: u32 = 2;
     const HELD: u32 = 6;
     let (answer, max_bytes) = match request {
-        Request::Checkpoint { .. } => (0, MAX_MESSAGE_BYTES),
+        Request::Checkpoint { .. } => (0, limit.message_bytes()),
         Request::Range { len, .. } => (1, len + MAX_FIELDS_BYTES),
-        Request::Indexes { .. } => (3, MAX_MESSAGE_BYTES),
+        Request::Indexes { .. } => (3, MAX_INDEXES_BYTES),
         Request::DiskStates { .. } => (4, MAX_DIRECTORY_BYTES),
         Request::Remnant { len, .. } => (5, len + MAX_FIELDS_BYTES),
         Request::OfHeld { len, .. } => (7, len + MAX_FIELDS_BYTES),
@@ -183,7 +198,7 @@ fn receive_reply(stream: &mut dyn Stream, request: &Request) -> Result<Reply, Co
         let bytes = version
             .scope(|| Checkpoint::most_bytes_in(fields))
             .ok_or(Unreadable::Damaged)?;
-        if bytes > MAX_UNPACKED_BYTES {
+        if bytes > limit.0 {
             return Err(CopyError::TooLong);
         }
     }
@@ -242,9 +257,17 @@ mod tests {
     }
 
     fn ask(request: &Request, reply: &impl Serialize) -> Result<Reply, CopyError> {
+        ask_within(CheckpointLimit::USUAL, request, reply)
+    }
+
+    fn ask_within(
+        limit: CheckpointLimit,
+        request: &Request,
+        reply: &impl Serialize,
+    ) -> Result<Reply, CopyError> {
         let reply = framed(reply);
         let dial = move |_, _| Ok(Box::new(Liar(reply.clone(), Arc::default())) as _);
-        Peers::new(Arc::new(dial)).ask(ServerId(2), request)
+        Peers::new(Arc::new(dial), limit).ask(ServerId(2), request)
     }
 
     fn range() -> Request {
@@ -346,6 +369,14 @@ mod tests {
         };
 
         assert!(ask(&CHECKPOINT, &(0_u8, sent)).is_ok());
+    }
+
+    #[test]
+    fn one_of_eight_million_is_taken_once_the_operator_allows_it() {
+        let reply = (0_u8, Sent::of(2000, 2000));
+
+        assert!(matches!(ask(&CHECKPOINT, &reply), Err(CopyError::TooLong)));
+        assert!(ask_within(CheckpointLimit(1536 << 20), &CHECKPOINT, &reply).is_ok());
     }
 
     #[test]
