@@ -3,7 +3,7 @@
 Two readings of release 0.2.0 (b816d14c) listed 158 possible faults, and ran nothing. Items 1 to 63 are warnings in its guides and messages that stood in for a fix.
 The lettered items are what this journal had left open, accepted or unexplained. The table says what became of each, with items that are the same thing in one row.
 
-**63 items are not yet tried, and 18 more are in rows with a part that is not.** Nothing was run for this page.
+**22 items are not yet tried, and 21 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
 
 - *Fixed* and *open* give the bug, whose entry has the evidence. Some fixes take effect only once an upgrade is finalised.
 - *Impossible* means that the fault stays and has no safe fix. That and *no bug* are either *shown*, by a model or a run, or only *argued*.
@@ -15,8 +15,8 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | | **Lost data** | |
 | 1, L2 | A restore from a store with lost and garbled objects leaves reports unreadable | Fixed: [793](bug-793-a-restore-from-a-store-that-lost-objects.md), [863](bug-863-a-restore-copied-a-garbled-object.md) |
 | 2, L1 | A backup names an object that the store lacks | Fixed: [795](bug-795-a-backup-names-an-object-that-the-store-lacks.md) |
-| 3, L3 | An old group wakes after its restore, and acknowledges reports | Fixed: [780](bug-780-an-old-group-that-never-stopped-goes-on.md), [1401](bug-1401-a-restore-missed-a-large-groups-survivors.md). After `--despite-running` it still acks for up to a minute. Impossible if it runs on without its store, argued: to it that is a store's outage ([1061](bug-1061-an-old-group-runs-on-without-its-store.md)). Open for the check of its disks: [1461](bug-1461-the-check-of-old-disks-ignores-credentials.md), [1467](bug-1467-the-check-of-old-disks-ignores-mailboxes.md) |
-| 4, L6 | Two restores of one group are both bootstrapped | Fixed: [885](bug-885-bootstrap-never-saw-an-earlier-rival.md), [1131](bug-1131-a-rival-with-a-new-root-served-on.md). Open if one replaced its root while its store was away: [1466](bug-1466-bootstrap-does-not-stop-every-rival.md). Impossible if they share no store and no `authority/`, argued: the second sees just what a first would |
+| 3, L3 | An old group wakes after its restore, and acknowledges reports | Fixed: [780](bug-780-an-old-group-that-never-stopped-goes-on.md), [1401](bug-1401-a-restore-missed-a-large-groups-survivors.md). After `--despite-running` it still acks for up to a minute. Impossible if it runs on without its store, argued: to it that is a store's outage ([1061](bug-1061-an-old-group-runs-on-without-its-store.md)). Fixed for the check of its disks: [1461](bug-1461-the-check-of-old-disks-ignores-credentials.md), [1467](bug-1467-the-check-of-old-disks-ignores-mailboxes.md) |
+| 4, L6 | Two restores of one group are both bootstrapped | Fixed: [885](bug-885-bootstrap-never-saw-an-earlier-rival.md), [1131](bug-1131-a-rival-with-a-new-root-served-on.md). Fixed too if one replaced its root while its store was away: [1466](bug-1466-bootstrap-does-not-stop-every-rival.md). Impossible if they share no store and no `authority/`, argued: the second sees just what a first would |
 | 5 | One `--yes` agrees to losses that `restore` never showed | Fixed: [874](bug-874-yes-agreed-to-losses-never-shown.md) |
 | 6, L4 | A restore loses a damaged object whole, and mends nothing before a purged one | Fixed: [1220](bug-1220-a-restore-lost-a-damaged-objects-sound-pages.md). The second half has no test of its own |
 | L5 | A restore drops a last batch that under three very old snapshots have | Impossible, argued: no source says that it was committed ([603](bug-603-a-later-disk-costs-the-last-entry.md)) |
@@ -24,8 +24,8 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 8, L9, L10 | Two disks are lost and a third goes back, or old copies revive former voters | Impossible with no store, shown by the quorum model (`ThreeMayBeLost`, `AnyCopyMayBeRestored`). Not yet tried: asking the store at each reboot, and a fork that outranks the rightful log |
 | 9 | A former voter and two others lose their disks just after a move | Impossible, argued: three pieces of five are gone |
 | 10 | A server starts without its disk, and hides erased bytes | Fixed from group version 3: [894](bug-894-a-server-without-its-disk-hides-erased-bytes.md). Open before that: [1463](bug-1463-a-change-of-disk-before-finalising-is-missed.md). It still joins on the empty folder |
-| 11 | A server that is resumed from a snapshot of its memory counts at once | Not yet tried |
-| 12 | `bootstrap` from an old `authority/` founds an empty group with the lost one's id | Not yet tried |
+| 11 | A server that is resumed from a snapshot of its memory counts at once | Impossible from what servers see, argued: to it, and to peers that have not heard from it since the snapshot, it has only been paused. Not yet tried: heeding a hypervisor's signal, which needs virtual machines to test |
+| 12 | `bootstrap` from an old `authority/` founds an empty group with the lost one's id | Fixed: [1570](bug-1570-an-old-authority-founded-wiped-servers.md). Impossible if every server has also rebooted and has a read-only or fresh folder, argued: all is then as before the first bootstrap |
 | 13, L7 | A restore uses a store that was left without a note, or goes behind a later group | Fixed: [885](bug-885-bootstrap-never-saw-an-earlier-rival.md), [886](bug-886-a-store-was-left-without-a-note.md), [1345](bug-1345-a-recovery-ignored-an-unnoted-move.md), [1464](bug-1464-recover-hid-an-unnoted-move.md). Impossible with only an earlier copy of `authority/`, argued: nothing that it reads has changed |
 | 14 | The root key is used on the old group after a restore | Fixed: [887](bug-887-the-root-key-took-vehicles-back.md). Impossible for another copy of `authority/` if no store has the restore's note, argued: nothing in its reach has changed |
 | 15 | Firmware erases unsaved reports across a hole in its flash | Fixed: [1364](bug-1364-reports-were-erased-by-a-count-of-others.md). Impossible if a second device has its credentials, argued: that looks like the decay of a saved report |
@@ -33,7 +33,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | L11 | Three pieces that are each damaged in many places of one page are not recovered | Not yet tried |
 | L12 | Removals across a partition, and a yes from `safe-to wipe`, take three of a log's disks | Impossible, argued: `remove` must work with no quorum. The shard stops |
 | L13 | A restored shard loses three servers before its first backup, and begins empty | No bug, argued: reads are refused, and the former folder can be restored again |
-| 58, L14, W3 | Until an upgrade from 0.1.0 is finalised, `recover` forgets the archive and several fixes are off | Not yet tried |
+| 58, L14, W3 | Until an upgrade from 0.1.0 is finalised, `recover` forgets the archive and several fixes are off | No bug for `recover`, shown: it says so, queries of the archive are refused, `status` names the step, and `archive set` gives every report back. The rest is 0.1.0's behaviour until finalising, which the promises allow, argued. Not yet tried: having the command line alone wait for a revocation's backup |
 | | **Wrong answers and repeats** | |
 | 16, W4 | A done or cancelled command runs when it is sent again under its `--key` | Fixed within a key's limits: [900](bug-900-a-repeat-ran-a-done-command-again.md), [1260](bug-1260-replaced-settings-pushed-out-spent-ids.md). Open beyond them: [901](bug-901-a-cancelled-command-ran-after-its-expiry.md) |
 | 17, W6 | The bridge saves MQTT messages twice after a kill | Impossible at QoS 1, argued: a message has no lasting identity. Not yet tried: QoS 2 |
@@ -43,18 +43,18 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 21, W1 | Reads by date are short if every clock is slow at a restore | Fixed if the store has a later footprint: [650](bug-650-every-clock-is-slow-at-a-restore.md). Otherwise impossible, argued: a right restore at an earlier date looks the same |
 | 22, W2 | `status` says `healthy` after an election, though packets have been refused for 7 s | Fixed: [781](bug-781-status-missed-refusals-across-an-election.md). It was never reproduced, so only a unit test shows that |
 | 23 | A server that cannot reach some peers looks healthy, and its vehicles stall | Fixed: [810](bug-810-a-server-with-missing-paths-looked-healthy.md) |
-| 24 | `healthy` covers neither a disk that would hang nor rot in the archive | No bug, argued: the guide says what it covers, and rot gives an error. Not yet tried: scrubbing the archive |
-| 25 | Nothing notices that a feed, a sink or a table's keeper has stopped | Not yet tried |
-| 26 | The sink repeats or skips reports when it must begin again | Fixed for a deleted topic of cursors: [929](bug-929-a-sink-without-cursors-repeated-every-report.md), [1322](bug-1322-a-running-sink-repeated-every-report.md). Not yet tried: after a restore or an expiry |
+| 24 | `healthy` covers neither a disk that would hang nor rot in the archive | No bug, argued: the guide says what it covers, and rot gives an error. Not yet tried: scrubbing the archive, which would be a new feature |
+| 25 | Nothing notices that a feed, a sink or a table's keeper has stopped | No bug, argued: nothing promises to watch them. A reader that comes too late is refused (P109), and a purge that waits raises an alert (P115) |
+| 26 | The sink repeats or skips reports when it must begin again | Fixed for a deleted topic of cursors: [929](bug-929-a-sink-without-cursors-repeated-every-report.md), [1322](bug-1322-a-running-sink-repeated-every-report.md). No bug after a restore or an expiry, argued: it stops and says why (P102), and repeats or skips only when given a flag that says so |
 | 27 | A limited reader's cursors skip the earlier reports of a vehicle that it is given | Fixed for `feed` and the sink: [923](bug-923-cursors-skipped-a-vehicle-that-was-added.md), [1290](bug-1290-fewer-shards-forgot-a-readers-vehicles.md). Open for a program that calls the API: [923](bug-923-cursors-skipped-a-vehicle-that-was-added.md) |
-| W5 | After undeclared snapshots a cancelled command can run. After a restore one stays `received` | Not yet tried. By reading, the second follows from never offering a stored command again |
+| W5 | After undeclared snapshots a cancelled command can run. After a restore one stays `received` | The first is impossible, argued: as in row 7, nothing shows that the disks went back. The second is no bug, argued: the vehicle forgot its result once that was saved, so `received` is all that anyone knows |
 | W8 | After a restore, a vehicle that only a given-up child knew is unknown | Impossible, argued: no source has its session. `restore` says so |
 | W9 | The table is short in a group that 0.1.0 restored in place, if backups are unreadable | Not yet tried |
 | W10 | A sole survivor whose clock was slow only within a pause dates reports early | Impossible, argued: it looks like a step of the wall clock ([299](bug-299-a-sole-survivor-spread-a-slow-date.md)) |
 | W11 | `made_ms` is late if a vehicle's clock starts again at each boot | Impossible, argued: no clock ran while it was off |
-| W12 | `enroll` succeeds with useless credentials when it cannot see a block | Not yet tried |
-| W13 | Two unregistered names with one hash get one id from two offline ledgers | Not yet tried |
-| W14 | Three confusing messages, of `send`, `restore` and `query` | Not yet tried |
+| W12 | `enroll` succeeds with useless credentials when it cannot see a block | Fixed: [1572](bug-1572-enroll-missed-an-unlisted-block.md). Impossible offline, argued: nothing in its reach knows. `register` then fails and names the vehicle, shown |
+| W13 | Two unregistered names with one hash get one id from two offline ledgers | Open, and shown to mix their reports: [1576](bug-1576-two-ledgers-give-out-one-id.md) |
+| W14 | Three confusing messages, of `send`, `restore` and `query` | Fixed: [1574](bug-1574-two-messages-misled.md). That of `restore` is no bug, argued: one table is a forecast, and the other the result |
 | | **Stops and stalls** | |
 | 28, H5 | A shard stops if two voters fail just as a third returns | Impossible to fix safely on five servers, shown by the quorum model: a reboot would look like a loss ([813](bug-813-two-fail-as-a-third-returns.md)) |
 | 29, H7 | After a blackout, a shard waits until it can write to its store | No bug, argued: to go on would let snapshots pass unnoticed |
@@ -63,84 +63,84 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 32, H1 | Acks collapse on links with a short buffer | Open: [681](bug-681-stripes-overflow-a-very-short-buffer.md) |
 | 33, H3 | Large reads hold up fresh reports on narrow links | Open: [590](bug-590-fresh-reports-wait-in-some-floods.md) |
 | H4 | Syncs that vary slow a backlog down (also in 33) | Open: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
-| 34 | One storm in 1,000 fails, and two seeds were never traced | Open for seed 605559: [940](bug-940-no-ack-for-9-s-after-a-storm.md). Not yet tried: seed 604945 |
+| 34 | One storm in 1,000 fails, and two seeds were never traced | Fixed for seed 605559: [940](bug-940-no-ack-for-9-s-after-a-storm.md). Seed 604945 is [590](bug-590-fresh-reports-wait-in-some-floods.md), shown at b816d14c: with reads stopped during its flood the worst wait is 0.2 s, and with reads but no backlog it is still 2.9 s |
 | 35 | A radio with a round trip over 10 s is never acknowledged | Fixed for reports. Open for commands, renumbering and some urgent reports: [847](bug-847-a-slow-radio-was-never-acknowledged.md) |
-| 36 | No replica can join a shard of several million vehicles | Not yet tried |
-| 37, O9 | `restore` holds every disk's log in memory, and passes a region's reports through its machine | Not yet tried |
+| 36 | No replica can join a shard of several million vehicles | Fixed: [1578](bug-1578-a-very-large-shard-took-no-replica.md) |
+| 37, O9 | `restore` holds every disk's log in memory, and passes a region's reports through its machine | No bug, argued: it breaks no promise, and one that runs out of memory can be run again on a larger machine (P144). Its memory was not measured |
 | 38 | One vehicle over its quota, or one shard down, holds up a whole bridge | No bug, argued: the guide gives the stall, and its settings for the broker lose nothing |
 | 39 | `unsafe-recover` leaves a shard waiting for a server that was joining it | No bug, shown by `so_it_may_amid_moves`: it refuses, with advice that works. That gives up the joiner's copy |
-| 40 | `recover` and `unsafe-recover` must sometimes be repeated | Not yet tried |
+| 40 | `recover` and `unsafe-recover` must sometimes be repeated | No bug for an old folder, shown by `old_folder_missed_fresh_rekeys.py`: it needs no further rekey. No bug for an heir whose disk is lost, argued: that is a new loss, which needs the root key's word. Not yet tried: a child that `recover` leaves waiting |
 | 41 | A shard that lost all five disks takes no vehicle, and fails lists and look-ups | Fixed for lists that leave it out: [812](bug-812-a-given-up-shard-failed-every-list.md). The rest is impossible, argued: only those disks knew what followed the backup |
-| 42 | A server withdraws its route in favour of a peer whose BGP session is down | Not yet tried |
-| 43 | Acks stop after a day without the control group | Not yet tried |
-| 44 | Queries of the archive time out once a low disk has dropped its cache | Not yet tried |
-| H8, H9 | With syncs of over a second, waits reach 5 s, or 40 s after four restarts | Not yet tried |
-| H10 | No ack for 7 to 11 s if a server stops while two followers lag on lossy links | Not yet tried |
-| H11 | Acks stop when all shards flush together on too few cores | Not yet tried |
-| H12 | A split stops its shard's reports for 14 s on a narrow link | Not yet tried |
-| H13 | Uploads and small answers take no credit, and can fill a link | Not yet tried |
-| H14 | One move that is always invalid holds up all others | Not yet tried. By reading, only a thief can cause it |
-| H15 | Two starved voters slow a shard's backlogs, and flap in the routes | Not yet tried |
-| H16 | Queries are refused after a holder goes dark, or beside heavy reading | Not yet tried |
-| H17 | Packet loss between sites puts sound servers out of the routes | Not yet tried |
-| H18 | A poor radio passes for a crowd, so retries wait up to 8 s | Not yet tried |
-| H19 | 0.1.0's firmware saves no backlog if every third packet is lost | Not yet tried. Later firmware has the fix of [388](bug-388-a-pattern-of-losses-stopped-a-backlog.md) |
-| H20 | A busy shard's flushes make a server refuse a quiet shard's backlogs | Not yet tried |
+| 42 | A server withdraws its route in favour of a peer whose BGP session is down | Fixed: [1575](bug-1575-a-server-withdrew-for-a-peer-with-no-session.md) |
+| 43 | Acks stop after a day without the control group | No bug, argued: P34 gives that limit, and vehicles keep their reports |
+| 44 | Queries of the archive time out once a low disk has dropped its cache | No bug, argued: a search keeps its findings from one try to the next (`reads/findings.rs`), so a query that is repeated ends. It only costs time |
+| H8, H9 | With syncs of over a second, waits reach 5 s, or 40 s after four restarts | No bug, argued: it breaks no promise, and only costs time. P303 and the limits give those waits |
+| H10 | No ack for 7 to 11 s if a server stops while two followers lag on lossy links | Not yet tried. It may break P210 |
+| H11 | Acks stop when all shards flush together on too few cores | Not yet tried. It may break P182 |
+| H12 | A split stops its shard's reports for 14 s on a narrow link | No bug, argued: P155 allows one slow ack, and nothing is lost |
+| H13 | Uploads and small answers take no credit, and can fill a link | Not yet tried. It may break P183 and P210 |
+| H14 | One move that is always invalid holds up all others | Disclaimed, argued: only a thief is known to cause it, and seeds and other changes go on ([710](bug-710-a-third-voter-in-a-site-wedged-the-control-group.md)) |
+| H15 | Two starved voters slow a shard's backlogs, and flap in the routes | Not yet tried. It may break P252 |
+| H16 | Queries are refused after a holder goes dark, or beside heavy reading | No bug, argued: reads may be refused with 503 (P183), and none is answered wrongly. Not yet tried: whether the first 5 to 7 s break P80 |
+| H17 | Packet loss between sites puts sound servers out of the routes | Not yet tried. It may break P274 |
+| H18 | A poor radio passes for a crowd, so retries wait up to 8 s | No bug, argued: it breaks no promise, and only costs time. P346 allows those retries |
+| H19 | 0.1.0's firmware saves no backlog if every third packet is lost | Fixed in later firmware: [388](bug-388-a-pattern-of-losses-stopped-a-backlog.md). Not yet tried: a way for servers to help 0.1.0's |
+| H20 | A busy shard's flushes make a server refuse a quiet shard's backlogs | Not yet tried. It may break P295 |
 | H21 | A lost history's disk stops a group that 0.1.0 restored in place by a wrong clock | Not yet tried |
 | | **Leaks, thieves and erasures** | |
 | 45, S1, S2 | Erased bytes outlast a purge in a repair's file or a damaged log | Fixed: [792](bug-792-a-late-repair-outlasts-a-purge.md), [794](bug-794-a-former-holder-keeps-a-damaged-log.md) |
 | 46, 47 | A plain `erase` forgets former stores, and a store that is used again is not purged | Fixed: [893](bug-893-erasures-forgot-stores-that-were-left.md) |
 | 48, S5 | A very late upload brings erased reports back, in a store with no multipart uploads | Impossible, argued: no request there can be made to fail ([62](bug-062-unfinished-uploads-outlasted-a-purge.md)) |
-| S7 | A repeated erasure takes the wrong reports from a lost history whose clocks were wrong (also in 48) | Not yet tried |
-| 49, S12 | A server that is cut off obeys a revoked credential, and its removals spread | Fixed for removals in one site that is cut off. Open for two sites, [831](bug-831-a-revoked-admin-removed-a-server.md), and for a draining server, [1422](bug-1422-a-revoked-admin-removes-a-draining-server.md). Other calls, and a stolen `revocations.json`, are disclaimed |
-| 50 | A command with an old `revoked.txt` believes a stolen server | Disclaimed. Not yet tried: offline enrolment with an ended handshake key |
+| S7 | A repeated erasure takes the wrong reports from a lost history whose clocks were wrong (also in 48) | Impossible, argued: a lost history's object gives only each report's number and time, so nothing else says whether it came before the erasure. It takes two lost histories and a wrong clock |
+| 49, S12 | A server that is cut off obeys a revoked credential, and its removals spread | Fixed for removals in one site that is cut off, and at a draining server: [1422](bug-1422-a-revoked-admin-removes-a-draining-server.md). Open for two sites: [831](bug-831-a-revoked-admin-removed-a-server.md). Other calls, and a stolen `revocations.json`, are disclaimed |
+| 50 | A command with an old `revoked.txt` believes a stolen server | Disclaimed. Offline enrolment with an ended handshake key is no bug, shown: the vehicle takes the new key and reports. Until then it is like any that was parked through the rekey |
 | 51, S18 | Reports are plain on disk, seeds linger in log files, and a router's address can be forged | Disclaimed |
-| 52 | An unsafe recovery undoes recent revocations and erasures | Fixed with an archive: [880](bug-880-an-unsafe-recovery-returned-to-a-store-that-was-left.md) to [884](bug-884-an-unsafe-recovery-revived-a-credential.md), [1341](bug-1341-a-wiped-store-ended-a-recoverys-wait.md), [1345](bug-1345-a-recovery-ignored-an-unnoted-move.md), [1347](bug-1347-a-roll-before-a-recovery-revived-a-credential.md). Open after a roll and a missed move: [1465](bug-1465-a-roll-still-revives-a-credential.md). Impossible with no archive, argued: only the lost disks knew |
-| 53 | The record of admins' calls is dropped if the reader of standard error stalls | Not yet tried |
+| 52 | An unsafe recovery undoes recent revocations and erasures | Fixed with an archive: [880](bug-880-an-unsafe-recovery-returned-to-a-store-that-was-left.md) to [884](bug-884-an-unsafe-recovery-revived-a-credential.md), [1341](bug-1341-a-wiped-store-ended-a-recoverys-wait.md), [1345](bug-1345-a-recovery-ignored-an-unnoted-move.md), [1347](bug-1347-a-roll-before-a-recovery-revived-a-credential.md). Fixed too after a roll and a missed move: [1465](bug-1465-a-roll-still-revives-a-credential.md). Impossible with no archive, argued: only the lost disks knew |
+| 53 | The record of admins' calls is dropped if the reader of standard error stalls | No bug, shown by `log_reader_stops.py`: as P264 says, 8,192 lines wait, and any more are counted. To wait for the reader was [408](bug-408-a-stalled-log-reader-hung-a-server.md) |
 | S4 | `erase --now` misses a store that only a lost history used | Fixed: [891](bug-891-a-restore-forgot-a-store-that-was-left.md), [1240](bug-1240-a-recovery-forgot-a-store-that-was-left.md), [1349](bug-1349-a-restore-forgot-unlisted-stores.md). A thief can still shorten the list of stores |
 | S6 | The API's purge says "done" though a holder that left and returned has the bytes | No bug, argued: the API says what a purge speaks for, and `erase --now` covers the rest ([704](bug-704-the-judge-of-purges-misses-a-return.md)). The simulation shows that it happens |
 | S8 | A stolen admin or server can destroy reports and turn the archive off | Disclaimed. Not yet tried: a restore from a bucket's earlier versions |
-| S9 | A stolen leader names false versions, which `erase --now` destroys with the operator's key | Not yet tried. The threat model does not name it |
+| S9 | A stolen leader names false versions, which `erase --now` destroys with the operator's key | Disclaimed, and the threat model now names it. Impossible while erasures need no root key, argued: the thief could order real ones that doom the same versions |
 | S10 | A stolen server can forge traffic, spoil copies and stop a log | Disclaimed |
 | S11 | A restore believes a thief's backup, if all else that it has is from before the cure | Impossible, argued: nothing shows the cure ([128](bug-128-stolen-backup-key-outlives-the-cure.md)) |
 | S13 | A revoked sender's key still commands vehicles through a stolen server | Disclaimed |
-| S14 | `revoke --unregistered` does not block a name whose id is not its first choice | Not yet tried. By reading, it needs two unregistered names with one hash |
+| S14 | `revoke --unregistered` does not block a name whose id is not its first choice | Fixed: [1571](bug-1571-a-block-missed-a-later-choice-of-id.md) |
 | S15 | `root roll` drops what was signed after its survey | Fixed but for the time of one call, which is open: [820](bug-820-a-roll-believed-one-stale-server.md). Not yet tried: the like in `recover` |
 | S16 | A resumed process, or three disks that go back, leave a small chance of a repeated nonce | Impossible, argued: a nonce has room for only 24 random bits ([386](bug-386-a-resumed-process-sealed-with-the-same-nonces.md)) |
 | S17 | A credential that is revoked on unmarked snapshots can be revoked in the real group too | Impossible, argued: the bytes are those of a real revocation ([322](bug-322-a-rehearsals-revocations-can-be-passed-on.md)) |
-| S19 | Two advisories on dependencies are ignored, and their check has met only a mock | Not yet tried |
+| S19 | Two advisories on dependencies are ignored, and their check has met only a mock | No bug, argued: `protobuf` parses only what this server wrote in its own log, and the other advisory names no flaw. Not yet tried: the real database of advisories, which was out of reach |
 | | **Upgrades and smaller traps** | |
-| 54 | Upgraded servers from the example plan do not hear the anycast address | Not yet tried |
-| 55 | A vehicle that goes back to 0.1.0 cannot read its outbox | Not yet tried |
-| 56 | A server goes back as the upgrade is finalised, or is upgraded amid a restore in place | Fixed for the first, which is now replaced: [1201](bug-1201-an-outdated-server-was-never-replaced.md). Not yet tried: the second |
-| 57 | Finalising moves two replicas in five unasked | Not yet tried |
+| 54 | Upgraded servers from the example plan do not hear the anycast address | No bug of the upgrade, argued: they listen where they are told to, as under 0.1.0, and know of no anycast address until `init --update` |
+| 55 | A vehicle that goes back to 0.1.0 cannot read its outbox | Open, and shown to lose unacknowledged reports: [1577](bug-1577-the-first-release-drops-dated-reports.md) |
+| 56 | A server goes back as the upgrade is finalised, or is upgraded amid a restore in place | Fixed for the first, which is now replaced: [1201](bug-1201-an-outdated-server-was-never-replaced.md). The second is no bug, shown by `unfinished_restore_in_place.py`: the server refuses, and names a way on that gives back every report |
+| 57 | Finalising moves two replicas in five unasked | No bug, argued: P446 says so, and replicas move while reports go on (P400) |
 | 59 | A retry of `enroll --replace` ends the key that the first try wrote | Fixed: [832](bug-832-a-repeated-replacement-ended-a-fitted-key.md) |
-| 60 | An old `authority/` gives a name two sessions, and `revoke` then fails | Fixed: [833](bug-833-revoke-failed-for-a-name-with-two-sessions.md). Not yet tried: `register` with an old `vehicles.csv` |
+| 60 | An old `authority/` gives a name two sessions, and `revoke` then fails | Fixed: [833](bug-833-revoke-failed-for-a-name-with-two-sessions.md). Fixed for `register` with an old `vehicles.csv`: [1573](bug-1573-register-failed-after-a-new-key.md) |
 | 61 | Retention is off after a restore, and a forgotten rehearsal holds up purges | No bug, argued: `status` or the command names the wait, and nothing is lost |
-| 62 | Each failover gives a vehicle a new allowance beyond its quota | Not yet tried |
+| 62 | Each failover gives a vehicle a new allowance beyond its quota | No bug, argued: the guide says so, nothing is lost, and no vehicle can cause a failover |
 | | **Other promises** | |
-| O1 | Today's code has not run as 480 servers | Not yet tried |
-| O2, O3 | Aims for latency and cost are missed | Not yet tried |
-| O4 | A restore gives numbers out again, and an archived report is only in the store | Not yet tried |
-| O5 | An old key outlives its 10 s if all clocks run slow, and a shard with no quorum holds up `rekey` | Not yet tried |
-| O6 | Nothing has met Apache Kafka, Amazon's S3, systemd or a real flash chip | Not yet tried |
+| O1 | Today's code has not run as 480 servers | Not yet tried, so P12 is unchecked. It needs many machines |
+| O2, O3 | Aims for latency and cost are missed | No bug, argued: aims are not promises, and the guide gives the misses. P184, the figures themselves, is unchecked |
+| O4 | A restore gives numbers out again, and an archived report is only in the store | Numbers: impossible, argued, since no source knows of them. So P4 holds only within a history. The store: no bug, argued, since P2 is about the moment of the ack, and an operator chooses to archive |
+| O5 | An old key outlives its 10 s if all clocks run slow, and a shard with no quorum holds up `rekey` | The first breaks P8 and is impossible, argued: if every clock is slow, no server can know that 10 s have passed. The second is no bug, argued: `rekey` must not return before every shard has the new key (P41) |
+| O6 | Nothing has met Apache Kafka, Amazon's S3, systemd or a real flash chip | Not yet tried, so P100, P68 and the archive's and the units' promises are checked only against stand-ins |
 | O7 | Some open bugs have no test | Fixed: [781](bug-781-status-missed-refusals-across-an-election.md), [793](bug-793-a-restore-from-a-store-that-lost-objects.md), [794](bug-794-a-former-holder-keeps-a-damaged-log.md), [795](bug-795-a-backup-names-an-object-that-the-store-lacks.md), [1220](bug-1220-a-restore-lost-a-damaged-objects-sound-pages.md) and [603](bug-603-a-later-disk-costs-the-last-entry.md) each have one |
-| O8 | A slow server's trial adds traffic, which no remedy should | Not yet tried |
-| O10 | Aims for the radio are missed. The bridge has no TLS, and is slow to start for a large fleet | Not yet tried |
-| O11 | Nineteen promises have not been checked from outside | Not yet tried |
+| O8 | A slow server's trial adds traffic, which no remedy should | No bug, argued: that is a rule of the design, and no promise |
+| O10 | Aims for the radio are missed. The bridge has no TLS, and is slow to start for a large fleet | No bug, argued: aims are not promises, and the bridge refuses a remote broker unless it is told to allow plain text (P373) |
+| O11 | Nineteen promises have not been checked from outside | No bug in itself. [The audit](../testing/audit/promises.md) says which still have only the project's own tests |
 | | **Failures that were never explained** | |
 | U1 | Three slices of a run were told that a range of nonces was granted twice | No bug in the servers, shown: [the judge raises that alarm on a sound slice](nonces-in-one-slice.md). The first run's records are gone |
 | U2 | A restore's case lost its last report once in 17 runs | Not yet tried |
-| U3 | A backlog stayed at its floor for 34 s | Not yet tried |
-| U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | Not yet tried |
-| U5 | One slow disk began a minute of stalled leaders | Not yet tried |
-| U6 | A rolling upgrade's worst second was 2.4 s | Not yet tried |
-| U8 | A round of 1 kB reports went from under 4 s to 7.5 s | Not yet tried. It still happens, in one round of 11 |
-| U9 | `autosplit` failed to split in several audits | Not yet tried. The audit's earlier workload failed again in 2 runs of 2, with a load just at the rule's threshold |
+| U3 | A backlog stayed at its floor for 34 s | Not yet tried. It may break P182 |
+| U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | Not yet tried. It may break P210 |
+| U5 | One slow disk began a minute of stalled leaders | Not yet tried. It may break P182 |
+| U6 | A rolling upgrade's worst second was 2.4 s | Not yet tried. It may break P180 |
+| U8 | A round of 1 kB reports went from under 4 s to 7.5 s | No bug, argued: it breaks no promise, and only costs time. Its cause is unknown, and it still happens in one round of 11 |
+| U9 | `autosplit` failed to split in several audits | Not yet tried. It may break P157. The audit's earlier workload failed again in 2 runs of 2, with a load just at the rule's threshold |
 | U10 | Killing a third voter amid a move stopped the control group | No bug, argued: amid a move, both sets of voters need a quorum |
 | U11 | Surges keep their bounds only on the seeds that a threshold was tuned on | Open: [1282](bug-1282-some-surges-clear-late.md) |
-| U12 | A server that had been paused was judged slow for 13 to 47 s | Not yet tried |
-| U13 | A vehicle waited 23 s with two servers dead, and an urgent report 4.7 s | Not yet tried |
+| U12 | A server that had been paused was judged slow for 13 to 47 s | Not yet tried. It may break P274 |
+| U13 | A vehicle waited 23 s with two servers dead, and an urgent report 4.7 s | Not yet tried. It may break P17 and P231 |
 | U14 | A server exited when its open files were cut to 80. Another went on refusing queries | No bug found for the first, shown with 80 and 20 files: it left service and rejoined. Not yet tried: the second |
-| U15 | Copies that begin behind a queue hold a follower back for 30 s | Not yet tried |
-| U16 | Stripes began with no loss, on a machine that was out of cores | Not yet tried |
+| U15 | Copies that begin behind a queue hold a follower back for 30 s | Not yet tried. It only costs time, argued |
+| U16 | Stripes began with no loss, on a machine that was out of cores | Not yet tried. It may break P182, as [681](bug-681-stripes-overflow-a-very-short-buffer.md) does |
