@@ -9,4 +9,5 @@ Both now use `state/endings.rs`. A session only moves up in (keys given, revoked
 
 The tests are in that file, and `histories/restore_revokes_a_van_whose_new_key_was_backed_up.py`.
 
-The storms of restores do not yet make these endings. [A patch](endings-in-storms-of-restores.patch) that adds them failed on revoked readers, perhaps since the simulated restore carries no credentials. That is not confirmed.
+The storms of restores make these endings too: amid faults, during an unsafe recovery, and just before each loss of disks, when only the store has them.
+A first attempt failed on revoked readers. That was the simulation's own restore, which carried no credentials. It now takes them from its sources, as `wrenfield restore` does.

@@ -2,7 +2,7 @@
 //!
 //! They are for parked vehicles and for readers that never call, so the fleet's reports are judged as they always are.
 
-use std::{collections::BTreeMap, num::NonZeroU64};
+use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 use directory::{Credential, Identity};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
@@ -12,6 +12,8 @@ use wire::{Fingerprint, SessionId};
 
 use crate::World;
 
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(crate) struct Endings {
     /// Its own, so that a seed draws the same faults with endings as without.
@@ -19,13 +21,24 @@ pub(crate) struct Endings {
     /// Of each session, as far as commands have succeeded: how many keys it has been given, and whether it is revoked.
     sessions: BTreeMap<SessionId, (u8, bool)>,
     readers: Vec<Identity>,
+    /// For each that has succeeded, the question whether the store has it.
+    unconfirmed: Vec<Request>,
 }
 
 impl Endings {
     /// A session is given at most one key and then revoked, so a repeat that arrives late must change nothing.
     pub fn on_done(&mut self, request: &Request) {
+        if self.rng.is_none() {
+            return;
+        }
+        self.unconfirmed.extend(match request {
+            Request::ReplaceKey { session, .. } | Request::Revoke { session } => {
+                Some(Request::ConfirmBackup(*session))
+            }
+            Request::Credentials(list) => Some(Request::ConfirmCredentials(list.clone())),
+            _ => None,
+        });
         match request {
-            _ if self.rng.is_none() => {}
             Request::ReplaceKey { session, .. } => self.sessions.entry(*session).or_default().0 = 1,
             Request::Revoke { session } => self.sessions.entry(*session).or_default().1 = true,
             Request::Credentials(list) => {
@@ -79,8 +92,23 @@ impl World {
         self.command(request);
     }
 
-    /// Call while the group is whole, and has no command under way.
-    pub(crate) fn check_endings(&mut self) {
+    /// Returns as soon as the API would have answered them all. From then on they must outlast every disk.
+    pub(crate) fn end_some_for_good(&mut self) {
+        self.endings.unconfirmed.clear();
+        (0..8).for_each(|_| self.end_at_random());
+        self.run_until_commands_are_done();
+        for question in std::mem::take(&mut self.endings.unconfirmed) {
+            let until = self.now() + CONFIRMED_WITHIN;
+            while !matches!(self.answer_to(question.clone()), Ok(Answer::WaitingFor(waiting_for)) if waiting_for.is_empty())
+            {
+                assert!(self.now() < until, "{question:?} is never done");
+                self.run_for(Duration::from_millis(100));
+            }
+        }
+    }
+
+    /// Call while the group is whole, and has no command under way. Returns how many there have been.
+    pub(crate) fn check_endings(&mut self) -> usize {
         for (session, wanted) in self.endings.sessions.clone() {
             let by_admin = true;
             let seen = match self.read(Query::Summary { session, by_admin }) {
@@ -96,5 +124,6 @@ impl World {
                 "{reader} is no longer revoked"
             );
         }
+        self.endings.sessions.len() + self.endings.readers.len()
     }
 }

@@ -1,7 +1,7 @@
 //! A storm in which the group is twice founded anew from copies of its disks, and at last from its archive alone.
 //! In half of the storms, an unsafe recovery follows.
 //!
-//! Each group has splits, erasures and purges of its own, among restarts, partitions and the store's faults. Its disks are
+//! Each group has splits, revocations, new keys, erasures and purges of its own, among restarts, partitions and the store's faults. Its disks are
 //! copied twice, cold or in the midst of all that. A restore is given either copy or both, and any of the last disks. The
 //! store may have lost what it took after the first copy, and the servers may have been booted on the second.
 //! Snapshots must then be noticed before anybody declares them, and no mere blackout may be taken for them.
@@ -50,6 +50,7 @@ pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Tra
     let mut world = World::new(seed, shape);
     world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed % 3) as usize]));
     world.run_until_whole(WHOLE_WITHIN);
+    world.begin_endings(seed);
     let mut kept = Vec::new();
     for upheaval in upheavals {
         let has_slow_copies = seed % 8 >= 5;
@@ -62,6 +63,7 @@ pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Tra
     let acked = |world: &World| Vec::from_iter((0..world.fleet.len()).map(|it| world.acked(it)));
     let before = (acked(&world), readable(&mut world));
     assert_still_has(&world, &before.1, &kept);
+    world.end_some_for_good();
     let new = world.restore_from(world.backups());
     let old = format!("group-{:016x}", world.directory().group);
     world.start_new_group(new);
@@ -70,6 +72,7 @@ pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Tra
     if seed % 2 == 1 {
         recover_unsafely(&mut world, &mut rng);
     }
+    assert!(world.check_endings() > 0, "nothing was ended");
     world.erased.purges
 }
 
@@ -135,6 +138,8 @@ fn lose_and_restore(
     let had = Vec::from_iter(vehicles.clone().map(|it| world.readable(it)));
     let (mut disks, mut covered) = (world.snapshots(), vec![u64::MAX; vehicles.len()]);
     assert_still_has(world, &had, kept);
+    // No copy of a disk has these.
+    world.end_some_for_good();
     let pairs = (first.disks.iter().zip(&second.disks)).filter(|_| upheaval.is_none());
     let pairs = pairs.chain(disks.iter().zip(&second.disks));
     let pairs = pairs.filter(|_| has_slow_copies && rng.random());
@@ -235,6 +240,7 @@ pub(super) fn trouble(world: &mut World, rng: &mut ChaCha8Rng) -> Duration {
     spell.disks_to_lose = 0;
     while spell.world.now() < ends {
         erase_at_random(spell.world, spell.rng);
+        spell.world.end_at_random();
         KINDS.choose(spell.rng).expect("some")(&mut spell);
         spell.trouble_the_archive();
         let gap = spell.up_to(6000);
@@ -273,5 +279,6 @@ pub(super) fn settle(world: &mut World) {
     }
     world.run_until_whole(WHOLE_WITHIN);
     world.audit_queries();
+    world.check_endings();
     world.run_until_purged_everywhere(PURGED_WITHIN);
 }

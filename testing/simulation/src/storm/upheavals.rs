@@ -121,6 +121,8 @@ fn abandon_three(world: &mut World, rng: &mut ChaCha8Rng, loses_reports: bool) -
     if loses_reports {
         report_for(world, ms(rng.random_range(3000..10_000)));
     }
+    // Only the servers that are about to be lost, and the backups, may have these.
+    world.end_some_for_good();
     let had = readable(world);
     let safe = Vec::from_iter(
         vehicles
@@ -143,6 +145,7 @@ fn abandon_three(world: &mut World, rng: &mut ChaCha8Rng, loses_reports: bool) -
         .for_each(|&&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_for(Duration::from_secs(5));
     world.inflict(Fault::UnsafeRecovery(lost.into()));
+    (0..8).for_each(|_| world.end_at_random());
     (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
     world.run_until_whole(WHOLE_WITHIN);
     declare_wiped(world);
