@@ -7,7 +7,7 @@ use axum::{
     http::StatusCode,
     response::IntoResponse,
 };
-use server::{Namesake, Query, Refusal, Request, Summary};
+use server::{Namesake, Query, Refusal, Request, Summary, mail};
 use tracing::info;
 use wire::{Fingerprint, SessionId};
 
@@ -157,17 +157,46 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         true => directory::ErasureScope::All,
         false => directory::ErasureScope::Numbered,
     };
-    confirmation::carry_out(
-        api,
+    let request = Request::Erase {
         session,
-        Request::Erase {
-            session,
-            below,
-            scope,
-            mail_before,
-        },
-    )
-    .await
+        below,
+        scope,
+        mail_before,
+    };
+    // A second erasure of a vehicle that has not reported since looks just like a repeat of the first.
+    if erase.commands_before_ms.is_none() && below == saved {
+        let before = erasable_commands(&api, session).await?;
+        if !before.is_empty()
+            && api.ask::<api::Progress>(request.clone()).await?.is_done()
+            && (erasable_commands(&api, session).await?.iter()).any(|it| before.contains(it))
+        {
+            let why = "those reports are erased already, and results or held commands that came since were kept. To \
+                       erase them too, use this release's `wrenfield erase`, or give `commands_before_ms`";
+            return Err(Failure::new(StatusCode::CONFLICT, why));
+        }
+    }
+    confirmation::carry_out(api, session, request).await
+}
+
+/// Those that have results, or are held.
+async fn erasable_commands(
+    caller: &Caller,
+    session: SessionId,
+) -> Result<Vec<wire::CommandId>, Failure> {
+    let request = Request::Mail(mail::Request::Act {
+        action: mail::Action::Look,
+        id: None,
+        vehicles: vec![session],
+        only_from: None,
+    });
+    let mut commands = match caller.try_ask::<mail::Answer>(request).await? {
+        Ok(answer) => api::commands::Commands::from(answer).commands,
+        Err(refusal) if refusal.is_transient() => return Err(refusal.into()),
+        // It has no mailbox.
+        Err(_) => Vec::new(),
+    };
+    commands.retain(|it| it.result.is_some() || it.state == mail::State::Held);
+    Ok(commands.into_iter().map(|it| it.id).collect())
 }
 
 async fn has_lost_a_history(caller: &Caller) -> Result<bool, Failure> {
