@@ -8,4 +8,4 @@ A store that is gone for good must not keep the group there, so the move still g
 
 A copy of the folder from before the move, beside a store that took no write since, is exactly what a disaster before the move leaves. So no restore from only those can know. Any disk from after the move tells it.
 
-The case is `histories/store_is_left_without_a_note.py`.
+The case is `histories/store_is_left_without_a_note.py`. What no rule can refuse is shown by it with `copy`, which is expected to fail.

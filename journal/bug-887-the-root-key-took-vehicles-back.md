@@ -9,4 +9,4 @@ Another copy of the folder has no such note, and `--yes` let it sign. So `rekey 
 A store that cannot be asked does not hold up a cure, and nor does a stolen root's note hold up `root roll --stolen`.
 If the old group has no store that the restore wrote to, nothing that such a copy can reach has changed, so no rule can refuse it.
 
-The cases are `histories/root_key_is_used_on_a_restored_group.py` and `histories/other_copy_of_the_root_key_is_used_on_a_restored_group.py`.
+The cases are `histories/root_key_is_used_on_a_restored_group.py` and `histories/other_copy_of_the_root_key_is_used_on_a_restored_group.py`. What no rule can refuse is shown by the second with `disks`, which is expected to fail.
