@@ -1,7 +1,15 @@
-# Bug 1463: a change of disk before finalising is missed
+# Bug 1463: a change of disk before finalising was missed
 
-Status: open. Found by a tester of bug 894's fix.
+Status: fixed. Found by a tester of bug 894's fix.
 
-A disk fails to mount before the upgrade is finalised, and `erase --now` later succeeds while it has the report. Only group version 3 records disks. No fix has been tried.
+**How it showed.** A disk failed to mount before the upgrade was finalised. `erase --now` later exited 0, while that disk had the report.
 
-The open case is `released/former_disk_before_finalising.py`.
+**Cause.** Only group version 3 records disks, and an empty record was taken to mean that none had changed.
+
+**Fix.** A group that was founded on an earlier version has one more leftover, which stands for all such disks. `erase --now` names it until `declare-wiped --earlier-disks`.
+
+We looked for a witness on the present disk, such as its part in the bootstrap. But a server that ran on the mount point and then went back to its disk has left a folder of which that disk knows nothing. So only the operator can say.
+
+**Cost.** In an upgraded group, `erase --now` purges and then exits 1, until the upgrade is finalised and that command has been run once.
+
+**Test.** `released/former_disk_before_finalising.py`.

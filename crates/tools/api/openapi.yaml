@@ -886,7 +886,7 @@ paths:
               properties:
                 below: { type: integer, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. It needs group version 3." }
+                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. It needs group version 3." }
       responses: *command
 
   /v1/sessions/{session}/purge:
@@ -934,6 +934,7 @@ paths:
                 - { type: object, required: [server], properties: { server: { type: integer } } }
                 - { type: object, required: [store], properties: { store: { type: string } } }
                 - { const: earlier_stores }
+                - { type: object, required: [earlier_disks], properties: { earlier_disks: { type: "null" } }, description: "Clears `has_earlier_disks`. It needs group version 3." }
       responses: *command
 
   /v1/flush:

@@ -1,5 +1,5 @@
-"""Group version 1 keeps no list of the stores that were left. `erase --now` succeeds there only for a shard that has
-never had a store. Otherwise it purges, and fails with advice that leads to success once the upgrade is finalised."""
+"""Group version 1 keeps no list of the stores and disks that were left. So `erase --now` purges there, and fails with advice that leads
+to success once the upgrade is finalised. It names no store for a shard that has never had one."""
 
 import glob
 import shutil
@@ -26,7 +26,8 @@ for server in list(group.servers):
     group.await_health()
 
 early = send(group, "early", secrets(5))
-group.must("erase", "early", "--now", "--yes", timeout=240)
+said = group.run("erase", "early", "--now", "--yes", timeout=240).stderr
+assert "--earlier-disks" in said and "--earlier-stores" not in said, said
 assert not files_with(early, group.root)
 
 kept, erased = send(group, "van", secrets(5)), send(group, "private", secrets(5))
@@ -43,7 +44,7 @@ is_refused("declare-wiped --earlier-stores")
 
 for folder in glob.glob(f"{lake}/group-*/shard-*"):
     shutil.rmtree(folder)
-group.must("declare-wiped", "--earlier-stores")
+group.must("declare-wiped", "--earlier-stores", "--earlier-disks")
 group.must("erase", "private", "--now", "--yes")
 left, is_whole = files_with(erased, group.root), query(group, "van") == kept
 verdict(

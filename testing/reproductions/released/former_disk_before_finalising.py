@@ -2,10 +2,11 @@
 `erase --now` exits 0 while that disk has the report. With --control the group is finalised first."""
 
 import os
+import shutil
 import time
-from pathlib import Path
 
-from group import BINARY, need, noise, verdict
+from erasure_rig import files_with
+from group import BINARY, is_refused, need, noise, verdict
 from previous_release import previous
 from sources_rig import CONTROL, Group, say
 
@@ -17,14 +18,23 @@ g.install(BINARY)
 g.await_health()
 if CONTROL:
     g.must("upgrade", "--finalise")
+    g.must("declare-wiped", "--earlier-disks")
     time.sleep(12)
 g.power_off(5)
 os.rename(g.data(5), disk := f"{g.root}/unmounted")
 os.makedirs(g.data(5))
 g.start(5)
 g.await_health()
+erase = lambda: say(g, "erase", "van", "--now", "--yes", timeout=240)
+need(files_with(secret, disk), "the disk has the report")
 if not CONTROL:
-    say(g, "upgrade", "--finalise").check_returncode()
-done = say(g, "erase", "van", "--now", "--yes")
-left = [it.name for it in Path(disk).rglob("*") if it.is_file() and secret[0].encode() in it.read_bytes()]
-verdict(not done.returncode and left, f"erase --now exits {done.returncode}; the disk has {left}")
+    if not is_refused(erase(), "to be finalised first"):
+        verdict(True, "before finalising, `erase --now` exits 0 while the disk has the report")
+    g.must("upgrade", "--finalise")
+place = "5" if CONTROL else "--earlier-disks"
+if not is_refused(erase(), f"declare-wiped {place}"):
+    verdict(True, "`erase --now` exits 0 while the disk has the report")
+shutil.rmtree(disk)
+g.must("declare-wiped", place)
+code, left = erase().returncode, files_with(secret, g.root)
+verdict(code or left, f"after its advice, `erase --now` exits {code}, and the report is in {left}")

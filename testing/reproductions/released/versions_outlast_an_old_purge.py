@@ -41,7 +41,7 @@ for server in list(group.servers):
     group.start(server)
     group.await_health()
 group.must("upgrade", "--finalise")
-group.must("declare-wiped", "--earlier-stores")
+group.must("declare-wiped", "--earlier-stores", "--earlier-disks")
 
 os.environ["AWS_ACCESS_KEY_ID"] = "operator"
 print(done := group.run("erase", "van", "--yes", "--now", timeout=240))

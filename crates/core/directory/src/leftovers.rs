@@ -21,6 +21,9 @@ pub enum Leftover {
     Store(String),
     /// Any store that it left on group version 1, which keeps no list of them, or before a restore from sources with none.
     EarlierStores,
+    /// Any disk that a member ran on before group version 3, which is the first to record them. Earlier releases could
+    /// not read a list that had this, so only [`Directory::has_earlier_disks`] tells of it.
+    EarlierDisks(#[serde(serialize_with = "since_v3::variant")] ()),
 }
 
 impl fmt::Display for Leftover {
@@ -29,6 +32,9 @@ impl fmt::Display for Leftover {
             Self::Server(id) => write!(f, "removed server {id}"),
             Self::Store(url) => write!(f, "the former store {}", url.escape_debug()),
             Self::EarlierStores => f.write_str("any store that was left under an earlier release"),
+            Self::EarlierDisks(()) => {
+                f.write_str("any disk that a server left before the upgrade was finalised")
+            }
         }
     }
 }
@@ -39,6 +45,13 @@ impl Leftover {
         listed.len() < MAX_RECALLED_STORES
             && url.len() <= MAX_RECALLED_URL_BYTES
             && !listed.contains(url)
+    }
+
+    pub fn declarable_from(&self) -> GroupVersion {
+        match self {
+            Self::EarlierDisks(()) => GroupVersion::V3,
+            _ => GroupVersion::V2,
+        }
     }
 
     pub fn describe(&self, mut members: impl Iterator<Item = ServerId>) -> String {
@@ -78,6 +91,12 @@ pub struct LeftoverRecord {
         skip_serializing_if = "since_v3::is_left_out"
     )]
     changed_disks: BTreeSet<ServerId>,
+    #[serde(
+        default,
+        with = "since_v3",
+        skip_serializing_if = "since_v3::is_left_out"
+    )]
+    are_earlier_disks_wiped: bool,
 }
 
 impl Directory {
@@ -101,6 +120,18 @@ impl Directory {
             && !record.are_earlier_stores_wiped
     }
 
+    pub fn has_earlier_disks(&self) -> bool {
+        self.founded_on() < GroupVersion::V3 && !self.leftover_record.are_earlier_disks_wiped
+    }
+
+    /// Whether it is yet to be declared wiped.
+    pub fn has_leftover(&self, leftover: &Leftover) -> bool {
+        match leftover {
+            Leftover::EarlierDisks(()) => self.has_earlier_disks(),
+            _ => self.leftovers().contains(leftover),
+        }
+    }
+
     /// Whether a store that a backup lists as left is yet to be added.
     pub fn lacks_left_store(&self, url: &str) -> bool {
         self.group_version() >= GroupVersion::V3
@@ -118,9 +149,9 @@ impl Directory {
         }
     }
 
-    /// It needs group version 2. Nothing can be declared in advance.
+    /// Nothing can be declared in advance.
     pub fn declare_wiped(&mut self, leftover: &Leftover) {
-        if !self.leftovers().contains(leftover) {
+        if self.group_version() < leftover.declarable_from() || !self.has_leftover(leftover) {
             return;
         }
         let record = &mut self.leftover_record;
@@ -134,6 +165,7 @@ impl Directory {
             }
             Leftover::Store(url) => _ = record.left_stores.remove(url),
             Leftover::EarlierStores => record.are_earlier_stores_wiped = true,
+            Leftover::EarlierDisks(()) => record.are_earlier_disks_wiped = true,
         }
     }
 

@@ -228,6 +228,9 @@ pub struct PublicDirectory {
     /// The places that no purge reaches, and that nobody has declared wiped.
     #[serde(default)]
     pub leftovers: std::collections::BTreeSet<directory::Leftover>,
+    /// Whether members may have left disks before group version 3, which nobody has declared wiped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_earlier_disks: bool,
     /// The `disk_id` that each member last ran on, as far as `leftovers` knows.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub disks: std::collections::BTreeMap<directory::ServerId, u32>,
@@ -264,6 +267,7 @@ impl From<&Directory> for PublicDirectory {
             archive: directory.archive.clone(),
             redundancy: directory.redundancy.scheme,
             leftovers: directory.leftovers(),
+            has_earlier_disks: directory.has_earlier_disks(),
             disks: directory.leftover_record.disks.clone(),
             mandate: directory.mandate().cloned(),
         }

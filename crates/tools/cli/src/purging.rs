@@ -95,7 +95,7 @@ pub fn destroy(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
     let leftovers = reach.leftovers(group)?;
     let members = answers.iter().map(|(id, it)| about_member(*id, it));
     let mut places = Vec::from_iter(members.chain(leftovers.iter().map(|it| reach.about(it))));
-    if !leftovers.is_empty() && reach.directory.group_version < GroupVersion::V2 {
+    if (leftovers.iter()).any(|it| reach.directory.group_version < it.declarable_from()) {
         places.push("`declare-wiped` needs the group's upgrade to be finalised first: see `wrenfield upgrade`".into());
     }
     ensure!(
@@ -124,6 +124,9 @@ impl Reach {
                     .map(Leftover::Server)
                     .chain([Leftover::EarlierStores]),
             );
+        }
+        if directory.has_earlier_disks || directory.group_version < GroupVersion::V3 {
+            directory.leftovers.insert(Leftover::EarlierDisks(()));
         }
         Ok(Self { directory, session })
     }
@@ -190,6 +193,7 @@ impl Reach {
             Leftover::Server(id) => {
                 self.may_have_left(*id) || placements.values().any(|it| it.holders.contains(id))
             }
+            Leftover::EarlierDisks(()) => true,
             Leftover::Store(_) | Leftover::EarlierStores => {
                 self.directory.has_lost_a_history() || !placements.keys().all(never_had_a_store)
             }
@@ -230,6 +234,10 @@ impl Reach {
             Leftover::Server(id) => ("Wipe its disk", id.to_string()),
             Leftover::Store(url) => (&*delete, format!("--store '{}'", url.escape_debug())),
             Leftover::EarlierStores => (&*delete, "--earlier-stores".into()),
+            Leftover::EarlierDisks(()) => (
+                "Nothing recorded those. If a disk was ever replaced or failed to mount, wipe the data directory that is not used now",
+                "--earlier-disks".into(),
+            ),
         };
         let leftover = leftover.describe(self.directory.layout.servers().map(|it| it.0));
         format!("{leftover}. {step}. Then run `wrenfield declare-wiped {which}`")

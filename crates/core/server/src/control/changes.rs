@@ -72,7 +72,6 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             draft.layout.reserve(request, stamp.time())?
         }
         // The caller has heard of the finalisation first, and will ask again.
-        Change::DeclareWiped(_) if draft.group_version() < directory::GroupVersion::V2 => {}
         Change::DeclareWiped(leftover) => draft.declare_wiped(leftover),
         Change::LeftStore(url) if !draft.lacks_left_store(url) => {}
         Change::LeftStore(url) => _ = draft.leftover_record.left_stores.insert(url.clone()),
@@ -191,7 +190,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),
         Change::Placement(change) if layout.shows(change) => Vec::new(),
         Change::Reserve(request) if layout.reservations.have_granted(request) => Vec::new(),
-        Change::DeclareWiped(it) if !committed.leftovers().contains(it) => Vec::new(),
+        Change::DeclareWiped(it) if !committed.has_leftover(it) => Vec::new(),
         Change::LeftStore(url) if !committed.lacks_left_store(url) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),

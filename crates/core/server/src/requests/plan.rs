@@ -393,7 +393,7 @@ fn plan_as_listed(
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
         Request::Reserve(request) => to_control(Change::Reserve(request)),
-        Request::DeclareWiped(_) if gossip.directory().group_version() < GroupVersion::V2 => {
+        Request::DeclareWiped(it) if gossip.directory().group_version() < it.declarable_from() => {
             Err(Refusal::NotFinalised)
         }
         Request::DeclareWiped(leftover) => to_control(Change::DeclareWiped(leftover)),

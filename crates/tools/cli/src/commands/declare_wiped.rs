@@ -31,6 +31,9 @@ struct Place {
     /// Every store that the group left under an earlier release, if there is any
     #[arg(long)]
     earlier_stores: bool,
+    /// Every data directory that a member stopped using before the upgrade to this release was finalised, if there is any
+    #[arg(long)]
+    earlier_disks: bool,
 }
 
 impl DeclareWiped {
@@ -43,6 +46,13 @@ impl DeclareWiped {
         );
         let mut wiped =
             Vec::from_iter(self.place.earlier_stores.then_some(Leftover::EarlierStores));
+        if self.place.earlier_disks {
+            ensure!(
+                directory.group_version >= GroupVersion::V3,
+                Refusal::NotFinalised
+            );
+            wiped.push(Leftover::EarlierDisks(()));
+        }
         for id in self.place.ids.into_iter().map(ServerId) {
             ensure!(
                 directory.layout.removed.contains(&id)
