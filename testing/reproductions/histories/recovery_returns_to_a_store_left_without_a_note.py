@@ -3,8 +3,11 @@ servers miss the move, and the other three are then lost. `unsafe-recover` runs 
 group goes back to the old store, says `healthy`, and serves a revoked van.
 
 `recover` (1464): a plain `recover 1 2 3` comes first. `off` (1520): the archive was turned off in between, so no store names the new
-one. `first`: the group had no store before. With --control, the old store is there during the move."""
+one. `first`: the group had no store before.
+`second` (1650): a move that was noted came first, and `unsafe-recover` is run where the folder's note is not. With --control, the old store is there during the move."""
 
+import glob
+import os
 import sys
 
 from group import verdict
@@ -18,6 +21,10 @@ if "first" not in sys.argv:
     group.must("archive", "set", old.url)
     wait_for("the first backups", lambda: len({it.split("/")[2] for it in old.names("/backups/")}) == 5)
 group.stop_the_survivors()
+if "second" in sys.argv:
+    group.must("archive", "pause")
+    (between := Bucket()).objects.update(old.objects)
+    group.must("archive", "set", (old := between).url)
 if "off" in sys.argv and not CONTROL:
     group.must("archive", "off")
 elif "first" not in sys.argv:
@@ -32,7 +39,13 @@ group.must("erase", "van", "--yes")
 group.lose_the_others()
 if "recover" in sys.argv:
     say(group, "recover", *LOST, "--yes")
-group.recover_unsafely(new.url)
+if "second" in sys.argv:
+    os.rename(notes := glob.glob(f"{group.dir}/authority/left-*")[0], hidden := f"{group.root}/hidden")
+    begun = group.begin_recovery()
+    os.rename(hidden, notes)
+    group.finish_recovery(*begun, new.url)
+else:
+    group.recover_unsafely(new.url)
 is_back = new.url not in group.must("archive")
 erased = group.query("van", "--skip-lost")[0]
 is_served = is_acknowledged(group, tracker(group, "van"))

@@ -8,7 +8,7 @@ import shutil
 from group import need
 from https import call
 from restore_rig import wait_for
-from sources_rig import Group, begin_unsafe_recovery, destroy, say
+from sources_rig import Group, begin_unsafe_recovery, say
 
 LOST, SURVIVORS = (1, 2, 3), (4, 5)
 
@@ -25,6 +25,12 @@ class Survivors(Group):
         self.kill(*SURVIVORS)
         wait_for("new leaders", lambda: self.run("vehicles", "--server", 1, timeout=20).returncode == 0)
 
+    def archive_from_another_folder(self):
+        """The folder that sets a store notes it, and would keep an unsafe recovery from forgetting it."""
+        own, self.dir = self.dir, self.copy_folder("other")
+        self.with_archive()
+        self.dir = own
+
     def revoke_from_another_machine(self, name):
         """So that the authority's folder has no record of it."""
         os.mkdir(elsewhere := f"{self.root}/admins-machine")
@@ -33,7 +39,8 @@ class Survivors(Group):
         self.run_from(elsewhere, "credential", "revoke", name, *admin).check_returncode()
 
     def lose_the_others(self):
-        destroy(self, *LOST)
+        """Their disks are kept, in case they turn up."""
+        self.power_off(*LOST)
         self.start_and_await(*SURVIVORS)
 
     def start_and_await(self, *servers):
@@ -47,10 +54,15 @@ class Survivors(Group):
 
     def recover_unsafely(self, store):
         """Does as `unsafe-recover` and `status` say, until the group is healthy. `store` is the one that the group last used."""
+        self.finish_recovery(*self.begin_recovery(), store)
+
+    def begin_recovery(self):
         print(refusal := self.run("unsafe-recover", *LOST, input="").stderr)
         if advice := re.search(r"First run `wrenfield (.*?)`", refusal):
             say(self, *shlex.split(advice[1]), "--yes")
-        recovery, log = begin_unsafe_recovery(self, LOST)
+        return begin_unsafe_recovery(self, LOST)
+
+    def finish_recovery(self, recovery, log, store):
         for site in "s1", "s2", "s3":
             self.add(site)
 
@@ -58,7 +70,9 @@ class Survivors(Group):
             has_ended, status = recovery.poll() is not None, self.status()
             advice = " ".join(status.get("advice", []))
             if step := re.search(r"so run `wrenfield (archive .*?)` again", advice):
-                say(self, *shlex.split(step[1]))
+                refusal = say(self, *shlex.split(step[1])).stderr
+                if step := re.search(r"so run `wrenfield (archive .*?)` instead", refusal):
+                    say(self, *shlex.split(step[1]))
             elif has_ended and "paused until" in advice:
                 say(self, "archive", "set", store)
             else:
@@ -66,3 +80,11 @@ class Survivors(Group):
 
         wait_for("repair", is_done, 300)
         print(open(log).read())
+
+    def restore_and_tidy(self, *options, **sources):
+        """A purge in the new group would wait for the old one's folder."""
+        old, self.await_health = self.id, lambda: None
+        self.must_restore("--plan", f"{self.root}/plan.toml", "--revoked", os.devnull, *options, **sources)
+        del self.await_health
+        shutil.rmtree(f"{self.lake}/group-{old}", ignore_errors=True)
+        self.await_health()

@@ -5,14 +5,15 @@ import os
 import shutil
 import time
 
-from erasure_rig import files_with
-from group import BINARY, is_refused, need, noise, verdict
+from erasure_rig import files_with, secrets
+from group import BINARY, is_refused, need, verdict
 from previous_release import previous
+from restore_rig import wait_for
 from sources_rig import CONTROL, Group, say
 
 g = Group([2, 2, 1], binary=previous(release="0.2.0")).found()
 g.must("enroll", "van")
-need(g.send("van", secret := noise(1, 40), 1), "ack")
+need(g.send("van", secret := secrets(1), 1), "ack")
 g.binary = BINARY
 g.install(BINARY)
 g.await_health()
@@ -20,13 +21,13 @@ if CONTROL:
     g.must("upgrade", "--finalise")
     g.must("declare-wiped", "--earlier-disks")
     time.sleep(12)
+wait_for("server 5 to have the report", lambda: files_with(secret, g.data(5)))
 g.power_off(5)
 os.rename(g.data(5), disk := f"{g.root}/unmounted")
 os.makedirs(g.data(5))
 g.start(5)
 g.await_health()
 erase = lambda: say(g, "erase", "van", "--now", "--yes", timeout=240)
-need(files_with(secret, disk), "the disk has the report")
 if not CONTROL:
     if not is_refused(erase(), "to be finalised first"):
         verdict(True, "before finalising, `erase --now` exits 0 while the disk has the report")

@@ -5,6 +5,8 @@
 //! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
+mod line;
+mod other_histories;
 mod records;
 mod refill;
 mod replay;
@@ -22,6 +24,8 @@ use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
 
 pub use self::{
+    line::Line,
+    other_histories::{PartToRead, keep_the_present_history},
     records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},
     replay::Replayed,

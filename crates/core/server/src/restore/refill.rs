@@ -13,7 +13,7 @@ use wire::SessionId;
 use super::replay::local_segments;
 use crate::{
     Backup,
-    shard::state::{State, restore::Erased},
+    shard::state::{State, foreign_erasure::ForeignErasure, restore::Erased},
 };
 
 /// What the disks can give of the reports that the store lacks.
@@ -31,6 +31,7 @@ pub struct Refill {
     pub(super) forks: BTreeSet<usize>,
     /// Other sources' erasures.
     pub(super) erased: Vec<Erased>,
+    pub(super) foreign_erasures: Vec<ForeignErasure>,
     pub(super) holdings: Vec<Holding>,
     /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
     pub ended: Vec<SessionId>,

@@ -27,7 +27,7 @@ pub struct OnDisks {
     pub tails: Vec<Tail>,
 }
 
-type Merged = BTreeMap<ShardId, (Backup, Option<Refill>)>;
+pub(super) type Merged = BTreeMap<ShardId, (Backup, Option<Refill>)>;
 
 /// A shard that no disk has keeps its backup, and has no refill.
 pub fn merge(
@@ -141,7 +141,7 @@ fn merge_one(
         .unzip();
     let mut restored = super::read(&base);
 
-    // The root key has accepted the loss of earlier stretches, but their endings count until the base has repeated them.
+    // The root key has accepted the loss of earlier stretches, and the base has repeated those of their endings that a backup had.
     let (history, recoveries) = stretch(&state, &base.group);
     // One that has never heard of the store found none to repeat.
     let repeated = match stored.is_some() && state.manifest.archive_epoch == 0 {
@@ -178,15 +178,16 @@ fn merge_one(
         )
     });
     for (theirs, group, sessions, ended_nothing_after, witness) in outdone.chain(others) {
-        if stretch(theirs, group) < repeated_before {
-            continue;
-        }
+        let is_lost = stretch(theirs, group) < repeated_before;
+        let witness = if is_lost { Witness::Lost } else { witness };
         let forked_at = parting(theirs, &state).filter(|it| *it <= theirs.time);
         // Most forks are only a few entries that were never committed. The base may since have ended an older revocation.
         if ended_nothing_after >= forked_at.unwrap_or(GroupTime(u64::MAX)) {
-            ended.extend(restored.take_endings_of(theirs, sessions, witness));
+            ended.extend(restored.take_endings_of(theirs, sessions, witness, forked_at));
         }
-        forked_at.inspect(|at| restored.lose_the_dates_at(theirs, *at..after(theirs.time)));
+        forked_at
+            .filter(|_| !is_lost)
+            .inspect(|at| restored.lose_the_dates_at(theirs, *at..after(theirs.time)));
     }
     for tail in tails {
         let recoveries = (tail.earlier.as_ref()).map(|it| it.ledger.unsafe_recoveries());
@@ -242,6 +243,7 @@ fn merge_one(
         restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
     }
     let erased = std::mem::take(&mut restored.erasures_taken);
+    let foreign_erasures = std::mem::take(&mut restored.foreign_erasures);
     (base.checkpoint, base.tag) = (restored.into_checkpoint(), None);
     for replica in replicas {
         let log_number = |it: &GroupRecord| it.layout.shards.get(&shard).map(|it| it.log_number);
@@ -257,6 +259,7 @@ fn merge_one(
             ends,
             partings,
             erased,
+            foreign_erasures,
             forks,
             holdings,
             ended,
@@ -266,7 +269,7 @@ fn merge_one(
     ))
 }
 
-fn stretch(state: &State, group: &GroupRecord) -> Stretch {
+pub(super) fn stretch(state: &State, group: &GroupRecord) -> Stretch {
     (
         group.signed.history_rank(),
         state.ledger.unsafe_recoveries(),
@@ -299,7 +302,7 @@ fn goes_on_from(disk: &Replayed, stored: &State, backup: &Backup) -> bool {
 
 /// The first position at which two logs may differ, apart from entries that were never committed. Logs part only where
 /// every server has stopped, or at a cut, and each remembers both. `None` if they have had just the same of those.
-fn parting(a: &State, b: &State) -> Option<GroupTime> {
+pub(super) fn parting(a: &State, b: &State) -> Option<GroupTime> {
     if a.ledger.log_number != b.ledger.log_number {
         return Some(GroupTime(0));
     }

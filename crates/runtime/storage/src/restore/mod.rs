@@ -63,6 +63,7 @@ pub fn plan(
     let segments = unlisted::segments(&refill, base, disks);
     refill.add_unlisted(&mut planned, segments.into_iter().chain(uploads).collect());
     refill.plan(&mut planned, &missing(stores.own, base, &refill)?);
+    refill::take_foreign_erasures(stores, disks, &refill, &mut planned)?;
     Ok((has_disks || !refill.wanted.is_empty()).then(|| {
         *base = planned;
         refill

@@ -17,7 +17,7 @@ use keys::GroupTime;
 use segments::{FIRST_KEY, Part, Source, Writer};
 use server::{
     reports_in,
-    restore::{Holding, Place, Refill, Salvage, numbers_kept},
+    restore::{Holding, PartToRead, Place, Refill, Salvage, numbers_kept},
 };
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -110,6 +110,57 @@ pub fn refill(
 
 /// The checksum and description that a part should have, and its bytes.
 type Made = (u64, Description, Vec<u8>);
+
+/// Another history's erasure goes by its date, so this reads which of `base`'s reports came before that.
+pub(super) fn take_foreign_erasures(
+    stores: &Stores,
+    disks: &[StoppedDisk],
+    refill: &Refill,
+    base: &mut server::Backup,
+) -> Result<(), Error> {
+    let reader = Reader {
+        shard: base.shard,
+        disks,
+        refill,
+        stores,
+        group: base.group.id,
+        kept: BTreeMap::new(),
+    };
+    refill.take_foreign_erasures(
+        base,
+        |PartToRead {
+             segment,
+             positions,
+             part: piece,
+         },
+         show| {
+            let id = PieceId {
+                segment: segment.id,
+                piece,
+            };
+            let stored = Holding {
+                positions: positions.clone(),
+                place: Place::Store(segment),
+            };
+            let inputs = match reader.open(&stored, id)? {
+                Some(whole) => vec![whole],
+                None => match refill.cover(&positions, |it| reader.open_or_decode(it, id))? {
+                    Some(inputs) => inputs,
+                    None => Vec::from_iter(reader.most_of(&positions, piece)?.map(|it| it.0)),
+                },
+            };
+            // What cannot be read here is not restored either.
+            _ = segments::interleave(&inputs, FIRST_KEY, |report| {
+                let position = GroupTime(report.position_ms);
+                if positions.contains(&position) {
+                    show(report.session, report.seq, position);
+                }
+                Ok(ControlFlow::<Infallible>::Continue(()))
+            });
+            Ok(())
+        },
+    )
+}
 
 struct Reader<'a> {
     shard: ShardId,

@@ -1,14 +1,15 @@
 //! What only the archive, or the authority's folder, may know once most servers are lost.
 
 use anyhow::bail;
-use api::{ArchiveProbe, ProbeStep, PublicDirectory};
+use api::{ArchiveProbe, GroupStatus, ProbeStep, PublicDirectory};
 use authority::Paths;
-use directory::ServerId;
+use directory::{Region, ServerId};
 
 use super::{
     await_leaders,
     ownership::ask_any,
     trail::{Trail, Used},
+    with_history,
 };
 use crate::{consent::Consent, group::Group};
 
@@ -86,4 +87,33 @@ pub fn check_missed_no_move(
         String::from_iter(trails.iter().filter_map(option)),
         file.display()
     )
+}
+
+/// Likewise for `archive set`, once an unsafe recovery has gone ahead without that knowledge.
+pub(super) fn check_is_the_last_store(
+    group: &mut Group,
+    paths: &Paths,
+    status: &GroupStatus,
+    region: &Region,
+    url: &str,
+) -> anyhow::Result<()> {
+    let advised = Some(api::ArchiveProgress::forgotten_move(Some(url)));
+    if !(with_history(status).flat_map(|it| &it.1)).any(|it| it.archive.obstacle == advised) {
+        return Ok(());
+    }
+    let seen = group.latest_directory()?;
+    for trail in Trail::of_each_region(group, paths, &seen)? {
+        if let Some((file, last)) = trail.known_only_to.zip(trail.stores.last())
+            && trail.region == *region
+            && last.url != url
+        {
+            bail!(
+                "the group went on from {url}, whose backups lack later revocations and erasures, so run `wrenfield archive \
+                 set {}` instead. Only if that move never took effect, delete {}",
+                last.url,
+                file.display()
+            );
+        }
+    }
+    Ok(())
 }

@@ -14,6 +14,8 @@ pub(crate) enum Witness {
     Backup,
     /// It has gone its own way, so it may be later with fewer keys. It can end a key, but a key that it gives may be a thief's.
     Fork,
+    /// A fork that had been given up before our line changed any key.
+    Lost,
 }
 
 /// What a session lacks.
@@ -29,11 +31,17 @@ impl Owed {
     pub fn by(ours: &Session, theirs: &KeyRecord, witness: Witness) -> Self {
         let (keys, revocation) = match ours.generation.keys_behind(theirs.key_serial) {
             None => (0, theirs.revoked && witness == Witness::Fork),
+            // If we have it too, a child may since have given the session a new key.
+            Some(0) if witness == Witness::Lost => {
+                let is_that_key =
+                    theirs.key_serial == 0 || { ours.public_key } == theirs.public_key;
+                (0, theirs.revoked && is_that_key && !ours.revoked)
+            }
             // Each has replaced the key, and either may have done so last.
             Some(0) if theirs.key_serial > 0 && { ours.public_key } != theirs.public_key => {
                 (0, true)
             }
-            Some(1..) if witness == Witness::Fork => (0, true),
+            Some(1..) if witness != Witness::Backup => (0, true),
             Some(keys) => (keys, theirs.revoked),
         };
         Self { keys, revocation }
@@ -80,7 +88,7 @@ mod tests {
     fn after(base: &[u8], other: &[u8], witness: Witness) -> Option<Fingerprint> {
         let mut restored = Restored::from_backup(&given(base), Default::default());
         let other = given(other);
-        let ended = restored.take_endings_of(&State::at(&other), &other, witness);
+        let ended = restored.take_endings_of(&State::at(&other), &other, witness, None);
         restored.revoke(ended.into_iter());
         let checkpoint = restored.into_checkpoint();
         key_records_at(&checkpoint)
@@ -93,6 +101,12 @@ mod tests {
         assert_eq!(after(&[1], &[2], Witness::Fork), None);
         assert_eq!(after(&[2], &[1], Witness::Fork), None);
         assert_eq!(after(&[1], &[1], Witness::Fork), Some(key(1)));
+    }
+
+    #[test]
+    fn a_lost_history_ends_only_a_key_that_has_not_been_replaced_since() {
+        assert_eq!(after(&[1], &[1, 2], Witness::Lost), None);
+        assert_eq!(after(&[1, 3], &[1, 2], Witness::Lost), Some(key(3)));
     }
 
     #[test]

@@ -113,20 +113,7 @@ pub fn of_shard(checkpoint: &Checkpoint) -> Vec<Fact> {
                 .map(|_| Fact::new(id, "alarm", count(true), "an alarm")),
         );
     }
-    for &erasure in manifest.erasures.all().iter() {
-        let Erasure {
-            session,
-            below,
-            mail_before,
-            flushes: _,
-            at: _,
-            asked: _,
-        } = erasure;
-        let bounds = [("erased reports", below), ("erased mail", mail_before.0)];
-        for (which, bound) in bounds.into_iter().filter(|it| it.1 > 0) {
-            facts.push(Fact::new(session, which, count(bound), "an erasure"));
-        }
-    }
+    facts.extend(manifest.erasures.all().iter().copied().flat_map(of_erasure));
     for it in ledger.what_users_made().all() {
         let name = match it.undone {
             true => "the undoing of a workshop's replacement",
@@ -143,6 +130,20 @@ pub fn of_shard(checkpoint: &Checkpoint) -> Vec<Fact> {
         of_mailbox(id, &mail, &mut facts);
     }
     facts
+}
+
+pub fn of_erasure(erasure: Erasure) -> impl Iterator<Item = Fact> {
+    let Erasure {
+        session,
+        below,
+        mail_before,
+        flushes: _,
+        at: _,
+        asked: _,
+    } = erasure;
+    let bounds = [("erased reports", below), ("erased mail", mail_before.0)].into_iter();
+    (bounds.filter(|it| it.1 > 0))
+        .map(move |(which, it)| Fact::new(session, which, count(it), "an erasure"))
 }
 
 fn of_session(id: SessionId, session: Session, facts: &mut Vec<Fact>) {

@@ -135,7 +135,7 @@ impl SessionSnapshot {
     }
 
     #[inline]
-    pub(super) fn get(&self, id: SessionId) -> Option<&Row> {
+    pub(crate) fn get(&self, id: SessionId) -> Option<&Row> {
         self.changed.get(id).or_else(|| self.base.get(id))
     }
 

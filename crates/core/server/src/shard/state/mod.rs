@@ -15,6 +15,7 @@ pub(crate) mod endings;
 pub mod entry;
 pub mod facts;
 mod flush;
+pub(crate) mod foreign_erasure;
 pub mod gateway_stops;
 pub mod index;
 mod layers;

@@ -23,6 +23,7 @@ use super::{
     Checkpoint, SessionSnapshot, Stage, State, Unknown,
     endings::{Owed, Witness},
     entry::{Draft, Record, Records},
+    foreign_erasure::{ForeignErasure, Reach},
     mail::Change,
     mail_erasure::MailBound,
     session::spoilt,
@@ -57,6 +58,8 @@ pub(crate) struct Restored {
     newly_lost: Vec<(Pieces, Range<GroupTime>)>,
     /// As they were given. Each holds only for the reports that are counted so far.
     pub erasures_taken: Vec<Erased>,
+    /// These are yet to be [taken](Self::erase_as), since only its reports can tell how far each goes.
+    pub foreign_erasures: Vec<ForeignErasure>,
     /// For a child that is made from a closed parent: a position that is no later than the split.
     split_at: Option<GroupTime>,
 }
@@ -69,6 +72,7 @@ impl Restored {
             checkpoint: Checkpoint::default(),
             newly_lost: Vec::new(),
             erasures_taken: Vec::new(),
+            foreign_erasures: Vec::new(),
             split_at: None,
             last: Milestone::default(),
         }
@@ -80,6 +84,7 @@ impl Restored {
             checkpoint: checkpoint.clone(),
             newly_lost: Vec::new(),
             erasures_taken: Vec::new(),
+            foreign_erasures: Vec::new(),
             split_at: None,
             last,
         }
@@ -125,6 +130,7 @@ impl Restored {
             },
             newly_lost: Vec::new(),
             erasures_taken: Vec::new(),
+            foreign_erasures: Vec::new(),
             // A parent's time goes on after it has closed, and nothing records when that was.
             split_at: (self.state.stage.children())
                 .map(|_| self.state.reports_end().min(self.state.time))
@@ -180,6 +186,18 @@ impl Restored {
         }
     }
 
+    /// `below` is in its own numbers.
+    pub fn erase_as(&mut self, foreign: &ForeignErasure, below: u64) {
+        let session = foreign.erasure.session;
+        let is_new = below > self.state.manifest.erasures.below(session);
+        if is_new {
+            self.state
+                .erase(session, below, Default::default(), WallTime(0));
+            Arc::make_mut(&mut self.state.manifest).begin_purge();
+        }
+        self.state.erase_mail(session, foreign.mail(is_new));
+    }
+
     /// Those of `sessions` that are its own.
     pub fn revoke(&mut self, sessions: impl Iterator<Item = SessionId>) {
         let own = sessions.filter(|it| self.state.stage.has_had(*it));
@@ -209,14 +227,26 @@ impl Restored {
         other: &State,
         sessions: &Checkpoint,
         witness: Witness,
+        forked_at: Option<GroupTime>,
     ) -> Vec<SessionId> {
-        let erasures = other.manifest.erasures.all().iter();
-        self.erase(
-            &erasures
-                .map(|it| (it.session, it.below, MailBound::of(it)))
-                .collect(),
-        );
-        for record in other.ledger.workshops.all() {
+        let stage = self.state.stage;
+        // A log that owes its backup's endings has given out no number again.
+        if forked_at.is_some() && witness == Witness::Fork || witness == Witness::Lost {
+            let counts = BTreeMap::from_iter(super::positions_at(sessions));
+            let count = |id| counts.get(&id).map_or(0, |it| it.next);
+            let parted_at = forked_at.filter(|_| witness == Witness::Fork);
+            let all = ForeignErasure::all_of(other, count, &self.state, parted_at);
+            (self.foreign_erasures)
+                .extend(all.iter().filter(|it| stage.has_had(it.erasure.session)));
+        } else {
+            let erasures = other.manifest.erasures.all().iter();
+            self.erase(
+                &erasures
+                    .map(|it| (it.session, it.below, MailBound::of(it)))
+                    .collect(),
+            );
+        }
+        for record in (other.ledger.workshops.all().iter()).filter(|it| stage.has_had(it.session)) {
             Arc::make_mut(&mut self.state.ledger.workshops).record(record);
         }
         let rows = self.checkpoint.sessions.rows();
@@ -228,7 +258,7 @@ impl Restored {
             session,
             public_key,
             ..
-        } in key_records_at(sessions)
+        } in key_records_at(sessions).filter(|it| stage.has_had(it.session))
         {
             let owed = Owed::by(
                 &ours.get(&session).copied().unwrap_or_default(),
@@ -258,7 +288,9 @@ impl Restored {
             (session_snapshot::id_in(row), generation.key_serial())
         }));
         let entries = entries.iter().filter_map(|it| Records::of(it));
-        for (until, record) in entries.flat_map(|it| std::iter::repeat(it.time).zip(it)) {
+        for ((until, offset), record) in
+            entries.flat_map(|it| std::iter::repeat((it.time, it.offset)).zip(it))
+        {
             match record {
                 Record::Revoke { session } | Record::ReplaceKey { session, .. } => {
                     ended.push(session)
@@ -270,6 +302,28 @@ impl Restored {
                     ..
                 } if generation.key_serial() != *key_serials.get(&session).unwrap_or(&0) => {
                     ended.push(session)
+                }
+                Record::Command(super::Command::Erase {
+                    session,
+                    below,
+                    asked,
+                    mail_before,
+                }) if until <= self.state.time && self.state.line_ends_after(until).is_none() => {
+                    let erasure = directory::Erasure {
+                        session,
+                        below,
+                        flushes: 0,
+                        at: until,
+                        asked,
+                        mail_before,
+                    };
+                    let (date, reach) = (offset.date_at(until), Reach::OnlyItsNumbers);
+                    (self.foreign_erasures).extend(ForeignErasure::new(
+                        erasure,
+                        date,
+                        reach,
+                        &self.state,
+                    ));
                 }
                 Record::Command(super::Command::Erase {
                     session,

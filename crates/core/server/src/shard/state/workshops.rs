@@ -224,6 +224,7 @@ mod tests {
             &State::at(&fork),
             &fork,
             super::super::endings::Witness::Fork,
+            None,
         );
 
         let state = State::at(&restored.into_checkpoint());

@@ -129,6 +129,22 @@ pub(super) fn read_backups<'a>(
     Ok(found)
 }
 
+/// Each shard's last backup in the stores that it was not `found` in. An unsafe recovery may have forgotten one of those.
+pub(super) fn read_outranked(
+    sources: &[Source],
+    group: u64,
+    found: &BTreeMap<ShardId, (Backup, &Source)>,
+) -> anyhow::Result<Vec<Backup>> {
+    let mut outranked = Vec::new();
+    for Source { url, store, .. } in sources.iter().filter(|_| sources.len() > 1) {
+        let mut listed = backups::latest(store, group).with_context(|| url.clone())?;
+        listed.retain(|id, rank| found.get(id).is_some_and(|(it, _)| it.rank > *rank));
+        let read = for_each(listed, |shard, _| Ok(backups::read(store, group, shard)?));
+        outranked.extend(read.with_context(|| url.clone())?.into_values().flatten());
+    }
+    Ok(outranked)
+}
+
 /// The backups in a store that the group has left lack every later revocation and erasure.
 fn check_none_was_left(
     sources: &[Source],

@@ -23,7 +23,7 @@ use wire::ShardId;
 use super::{
     Restore, date,
     history::stores_with,
-    stores::{Source, check_is_new, groups_of_the_root, read_backups},
+    stores::{Source, check_is_new, groups_of_the_root, read_backups, read_outranked},
     tags::Tags,
 };
 use crate::text;
@@ -129,7 +129,12 @@ impl<'a> Survey<'a> {
             "neither the disks nor the stores have any shard of group {group:016x}{}",
             describe_damage(&damaged_files)
         );
-        server::pedigree::retain_present(&mut bases, |(backup, _)| backup);
+        let mut outranked = read_outranked(sources, group, &found)?;
+        outranked.retain(|it| {
+            it.tagged_under(group, &tags.roots).is_some()
+                && (tags.trusts_earlier || !tags.has_ended(it))
+        });
+        restore::keep_the_present_history(&mut bases, outranked);
         found.retain(|id, _| bases.contains_key(id));
 
         let mut stores = stores_by_region(&found, sources, &record)?;

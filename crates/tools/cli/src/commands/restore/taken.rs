@@ -16,7 +16,7 @@ use directory::CredentialList;
 use serde::{Deserialize, Serialize};
 use server::{
     facts::{self, Fact, Kind, Reached},
-    restore::{OnDisks, RestoredShard},
+    restore::{Line, OnDisks, RestoredShard},
 };
 use storage::restore::StoppedDisk;
 use wire::ShardId;
@@ -28,6 +28,7 @@ use crate::text;
 struct Taken {
     from_group: u64,
     facts: BTreeMap<u64, Reached>,
+    lines: Vec<(ShardId, Line)>,
     /// The date from which each shard's reports were counted, but in no source.
     lost_from: Vec<(ShardId, WallTime)>,
     /// Some reports before those dates were in no source either.
@@ -53,6 +54,15 @@ pub(super) fn record(
         .values()
         .flat_map(|it| facts::of_shard(&it.checkpoint));
     let ours = ours.filter(|it| !matches!(it.kind, Kind::Reports));
+    let refills = survey.shards.values().flat_map(|it| &it.refill);
+    let foreign = refills.flat_map(|it| it.erasures_of_other_histories());
+    let ours = ours.chain(foreign.flat_map(facts::of_erasure));
+    let line = |it: &server::Backup| {
+        Some((
+            it.shard,
+            Line::of(it.shard, &it.checkpoint, &shards.get(&it.shard)?.checkpoint),
+        ))
+    };
     let mut taken = BTreeMap::new();
     for Fact { id, reached, .. } in sources
         .chain(ours)
@@ -67,6 +77,7 @@ pub(super) fn record(
     let taken = serde_json::to_vec(&Taken {
         from_group: survey.record.id,
         facts: taken,
+        lines: survey.backups().filter_map(line).collect(),
         lost_from: lost_from.collect(),
         has_holes,
     })?;
@@ -123,10 +134,16 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
                     add(vehicle(id), what);
                 }
             }
+            let line = taken.lines.iter().find(|it| it.0 == *shard);
+            let lost = line.map(|it| it.1.losses_beside(*shard, checkpoint));
             for (&id, summary) in &summaries {
-                if let Some(&from) = lost_from.get(shard)
-                    && summary.last_heard.is_some_and(|(at, _)| at >= from)
-                {
+                // A session keeps only the second.
+                let Some(heard_by) = summary.last_heard.map(|(at, _)| WallTime(at.0 + 999)) else {
+                    continue;
+                };
+                let in_no_source = lost_from.get(shard).copied().filter(|it| *it <= heard_by);
+                let lost_earlier = lost.as_ref().and_then(|it| it(id, heard_by));
+                if let Some(from) = in_no_source.into_iter().chain(lost_earlier).min() {
                     add(
                         vehicle(id),
                         format!("reports from {} on", super::date(from)),

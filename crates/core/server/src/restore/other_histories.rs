@@ -1,0 +1,162 @@
+//! Gives a restored shard the endings of histories that it does not go on from.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use directory::{Erasure, Piece, Segment};
+use keys::GroupTime;
+use wire::SessionId;
+
+use super::{
+    Refill,
+    sources::{Merged, stretch},
+};
+use crate::{
+    Backup,
+    shard::state::{State, endings::Witness, foreign_erasure::Reach, session_snapshot::decode},
+};
+
+/// Takes out of `bases` the shards that only a lost history had, and keeps what they ended. Likewise for `outranked`
+/// backups, which may be all that is left of such a history.
+pub fn keep_the_present_history(bases: &mut Merged, outranked: Vec<Backup>) {
+    let mut present = BTreeMap::from_iter(bases.iter().map(|(id, it)| (*id, &it.0)));
+    crate::pedigree::retain_present(&mut present, |it| it);
+    let present = BTreeSet::from_iter(present.into_keys());
+    let lost = Vec::from_iter(bases.extract_if(.., |id, _| !present.contains(id)));
+    for theirs in lost.into_iter().map(|(_, it)| it.0).chain(outranked) {
+        take_endings_of(&theirs, bases);
+    }
+    hand_down_erasures(bases);
+}
+
+fn take_endings_of(lost: &Backup, bases: &mut Merged) {
+    let theirs = State::at(&lost.checkpoint);
+    let mut later_stages = Vec::new();
+    let family = bases
+        .values_mut()
+        .filter(|it| it.0.shard.prefix() == lost.shard.prefix());
+    // A child's id is above its parent's, and it has the last word on its sessions' keys.
+    for (base, refill) in family.rev() {
+        let ours = State::at(&base.checkpoint);
+        let order = stretch(&theirs, &lost.group).cmp(&stretch(&ours, &base.group));
+        if order.is_lt() || order.is_eq() && base.shard == lost.shard {
+            let mut restored = super::read(base);
+            let mut ended =
+                restored.take_endings_of(&theirs, &lost.checkpoint, Witness::Lost, None);
+            ended.retain(|id| !later_stages.iter().any(|it: &super::Stage| it.has_had(*id)));
+            if !ended.is_empty() || !restored.foreign_erasures.is_empty() {
+                let refill = refill.get_or_insert_default();
+                refill.ended.extend(ended);
+                refill.foreign_erasures.extend(restored.foreign_erasures);
+            }
+        }
+        later_stages.push(ours.stage);
+    }
+}
+
+/// The other history may not have split where ours did.
+fn hand_down_erasures(bases: &mut Merged) {
+    for id in Vec::from_iter(bases.keys().copied()) {
+        let ancestors = bases[&id].0.group.layout.ancestry(id).skip(1);
+        let theirs = ancestors.filter_map(|it| bases.get(&it)?.1.as_ref());
+        let mut theirs = Vec::from_iter(theirs.flat_map(|it| it.foreign_erasures.clone()));
+        theirs.retain(|it| it.reach == Reach::All);
+        if let Some((_, refill)) = bases.get_mut(&id).filter(|_| !theirs.is_empty()) {
+            refill
+                .get_or_insert_default()
+                .foreign_erasures
+                .extend(theirs);
+        }
+    }
+}
+
+/// One part of a segment, whose reports are to be shown.
+pub struct PartToRead {
+    pub segment: Segment,
+    pub positions: Range<GroupTime>,
+    pub part: Piece,
+}
+
+impl Refill {
+    /// As those histories have them.
+    pub fn erasures_of_other_histories(&self) -> impl Iterator<Item = Erasure> {
+        self.foreign_erasures.iter().map(|it| it.erasure)
+    }
+
+    /// Call after [`Self::plan`]. `read` shows the session, number and position of each report that it can find.
+    pub fn take_foreign_erasures<E>(
+        &self,
+        base: &mut Backup,
+        mut read: impl FnMut(PartToRead, &mut dyn FnMut(SessionId, u64, GroupTime)) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if self.foreign_erasures.is_empty() {
+            return Ok(());
+        }
+        let state = State::at(&base.checkpoint);
+        // How many reports each session had before each position.
+        let mut counts = BTreeMap::<SessionId, BTreeMap<GroupTime, Option<u64>>>::new();
+        for it in &self.foreign_erasures {
+            let asked = counts.entry(it.erasure.session).or_default();
+            asked.insert(it.ends_at(&state), Some(0));
+            if let Reach::AllIfWholeAt(parted) = it.reach {
+                asked.insert(parted, Some(0));
+            }
+        }
+        let inherited = BTreeMap::from_iter(crate::inherited_at(&base.checkpoint));
+        for (&id, asked) in &mut counts {
+            let Some(session) = base.checkpoint.sessions.get(id).map(decode) else {
+                continue;
+            };
+            for (at, count) in asked {
+                let is_over = session.heard_by() < *at || state.reports_end() <= *at;
+                *count = is_over.then_some(session.position.next);
+            }
+        }
+        for &segment in state.manifest.segments().iter().rev() {
+            let positions =
+                state.timeline.start_of(segment.id.first)..state.timeline.end_of(segment.id.last);
+            let is_open =
+                |(at, count): (&GroupTime, &Option<_>)| count.is_none() && *at > positions.start;
+            let open = counts.iter().filter(|(_, it)| it.iter().any(is_open));
+            for part in BTreeSet::from_iter(open.map(|(id, _)| Piece::of(*id))) {
+                let positions = positions.clone();
+                read(
+                    PartToRead {
+                        segment,
+                        positions,
+                        part,
+                    },
+                    &mut |session, seq, position| {
+                        let asked = counts.get_mut(&session).into_iter().flatten();
+                        for (_, count) in asked.filter(|(at, _)| position < **at) {
+                            *count = (*count).max(Some(seq + 1));
+                        }
+                    },
+                )?;
+            }
+        }
+        let mut restored = super::read(base);
+        for it in &self.foreign_erasures {
+            let Erasure { session, below, .. } = it.erasure;
+            // A report that no source has is then refused as lost, which is true too.
+            let count_at = |at| {
+                let from_its_parent = inherited
+                    .get(&session)
+                    .filter(|_| at >= state.inherited_until);
+                counts[&session][&at]
+                    .or(from_its_parent.copied())
+                    .unwrap_or(0)
+            };
+            let most = match it.reach {
+                Reach::All => u64::MAX,
+                Reach::AllIfWholeAt(parted) if below >= count_at(parted) => u64::MAX,
+                _ => below,
+            };
+            restored.erase_as(it, count_at(it.ends_at(&state)).min(most));
+        }
+        (base.checkpoint, base.tag) = (restored.into_checkpoint(), None);
+        Ok(())
+    }
+}

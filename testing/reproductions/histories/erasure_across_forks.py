@@ -1,0 +1,54 @@
+"""Disks go back to snapshots unnoticed, and run on. A restore is given both sides' disks, and one side has erased a van. That must
+cover just the reports from before it, whatever their numbers.
+
+`earlier` (bug 1640): the first side erased it, and the second is kept. `later` (1641): the second erased it, and the first is kept."""
+
+import shutil
+import sys
+
+from group import cannot_tell, need, verdict
+from https import call
+from survivors_rig import Survivors
+
+
+def live(side, count, is_kept):
+    need(group.report("van", sent := [f"{side}{n}" for n in range(count)], patience=90), "acks")
+    if not is_kept:
+        group.must("erase", "van", "--yes")
+        need(group.report("van", ["lost"], patience=90), "an ack")
+    need(group.report("witness", [side], patience=90), "an ack")
+    return sent
+
+
+def term():
+    return call(group, 1, "admin", "GET", "/v1/status")[1]["logs"][1][1]["replica"]["term"]
+
+
+def elect_beyond(others):
+    """A restore keeps the side with the later term."""
+    while term() <= others:
+        group.stop()
+        group.start(*group.copied)
+        group.await_health()
+
+
+group, keeps_the_first = Survivors(), "later" in sys.argv
+group.enroll("witness")
+group.take_cold_copy(snapshot=True)
+live("first", 20, keeps_the_first)
+if keeps_the_first:
+    elect_beyond(term() + 4)
+first_term = term()
+group.stop()
+first = [shutil.copytree(group.data(it), f"{group.root}/first{it}") for it in group.copied]
+group.start(*group.copied)
+group.return_to_cold_copy()
+group.await_health()
+sent = live("second", 10, not keeps_the_first)
+if not keeps_the_first:
+    elect_beyond(first_term + 2)
+group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
+if group.query("witness", "--skip-lost")[0] != ["first" if keeps_the_first else "second"]:
+    cannot_tell("extra elections made the restore keep the other side")
+left = group.query("van", "--skip-lost")
+verdict(left != ([] if keeps_the_first else sent, 0), f"the van has {left}")
