@@ -5,15 +5,15 @@ import os
 import shutil
 import time
 
-from erasure_rig import files_with, secrets
-from group import BINARY, is_refused, need, verdict
+from erasure_rig import files_with, secrets, send
+from group import BINARY, is_refused, verdict
 from previous_release import previous
 from restore_rig import wait_for
 from sources_rig import CONTROL, Group, say
 
 g = Group([2, 2, 1], binary=previous(release="0.2.0")).found()
 g.must("enroll", "van")
-need(g.send("van", secret := secrets(1), 1), "ack")
+secret = send(g, "van", secrets(1))
 g.binary = BINARY
 g.install(BINARY)
 g.await_health()

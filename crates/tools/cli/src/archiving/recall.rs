@@ -1,6 +1,6 @@
 //! What only the archive, or the authority's folder, may know once most servers are lost.
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use api::{ArchiveProbe, GroupStatus, ProbeStep, PublicDirectory};
 use authority::Paths;
 use directory::{Region, ServerId};
@@ -89,31 +89,36 @@ pub fn check_missed_no_move(
     )
 }
 
-/// Likewise for `archive set`, once an unsafe recovery has gone ahead without that knowledge.
-pub(super) fn check_is_the_last_store(
+/// Likewise for a change to the `wanted` store, or to none, once an unsafe recovery has gone ahead without that knowledge.
+/// Returns the move that it makes up for: the one that shards are waiting for, or else itself.
+pub(super) fn check_is_the_last_move(
     group: &mut Group,
     paths: &Paths,
     status: &GroupStatus,
-    region: &Region,
-    url: &str,
-) -> anyhow::Result<()> {
-    let advised = Some(api::ArchiveProgress::forgotten_move(Some(url)));
-    if !(with_history(status).flat_map(|it| &it.1)).any(|it| it.archive.obstacle == advised) {
-        return Ok(());
-    }
-    let seen = group.latest_directory()?;
-    for trail in Trail::of_each_region(group, paths, &seen)? {
-        if let Some((file, last)) = trail.known_only_to.zip(trail.stores.last())
-            && trail.region == *region
-            && last.url != url
-        {
-            bail!(
-                "the group went on from {url}, whose backups lack later revocations and erasures, so run `wrenfield archive \
-                 set {}` instead. Only if that move never took effect, delete {}",
-                last.url,
-                file.display()
-            );
+    wanted: Option<(&Region, &str)>,
+) -> anyhow::Result<Option<String>> {
+    let is_awaited = |next: &Option<&str>| {
+        let advice = Some(api::ArchiveProgress::forgotten_move(*next));
+        (with_history(status).flat_map(|it| &it.1)).any(|it| it.archive.obstacle == advice)
+    };
+    let (region, url) = wanted.unzip();
+    if status.layout.unsafe_recoveries.count > 0 {
+        let seen = group.latest_directory()?;
+        for trail in Trail::of_each_region(group, paths, &seen)? {
+            let mut moves = trail.stores.iter().map(|it| Some(&*it.url)).chain([None]);
+            if let Some((file, last)) = trail.known_only_to.as_ref().zip(trail.stores.last())
+                && region.is_none_or(|it| *it == trail.region)
+            {
+                ensure!(
+                    url == Some(&last.url),
+                    "the group later went on to another store, whose backups have later revocations and erasures, so run \
+                     `wrenfield archive set {}` instead. Only if that move never took effect, delete {}",
+                    last.url,
+                    file.display()
+                );
+                return Ok(moves.find(is_awaited).unwrap_or(url).map(Into::into));
+            }
         }
     }
-    Ok(())
+    Ok(url.map(Into::into))
 }
