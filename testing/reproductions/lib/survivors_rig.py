@@ -66,13 +66,20 @@ class Survivors(Group):
         for site in "s1", "s2", "s3":
             self.add(site)
 
+        def follow(step):
+            done = say(self, *shlex.split(step))
+            other = re.search(r"so run `wrenfield (archive .*?)` instead", done.stderr)
+            return follow(other[1]) if other else done.returncode == 0
+
+        followed = set()
+
         def is_done():
             has_ended, status = recovery.poll() is not None, self.status()
             advice = " ".join(status.get("advice", []))
             if step := re.search(r"so run `wrenfield (archive .*?)` again", advice):
-                refusal = say(self, *shlex.split(step[1])).stderr
-                if step := re.search(r"so run `wrenfield (archive .*?)` instead", refusal):
-                    say(self, *shlex.split(step[1]))
+                # A shard goes on saying so until its next look.
+                if step[1] not in followed and follow(step[1]):
+                    followed.add(step[1])
             elif has_ended and "paused until" in advice:
                 say(self, "archive", "set", store)
             else:
