@@ -54,7 +54,11 @@ impl Paths {
     }
 
     pub fn server_folder(&self, id: ServerId) -> PathBuf {
-        self.dir.join("servers").join(id.to_string())
+        self.server_folders().join(id.to_string())
+    }
+
+    pub fn server_folders(&self) -> PathBuf {
+        self.dir.join("servers")
     }
 
     pub fn server_config(&self, id: ServerId) -> PathBuf {

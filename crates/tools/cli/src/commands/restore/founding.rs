@@ -192,6 +192,7 @@ pub(super) fn run(
             fs::remove_file(file).context("cannot clear what an earlier run left")?;
         }
     }
+    delete_earlier_checkpoints(paths).context("cannot clear what an earlier run left")?;
     write_servers(paths, &draft, &shards, &stores)?;
     super::taken::record(
         paths,
@@ -397,6 +398,19 @@ fn table(shards: &BTreeMap<ShardId, RestoredShard>) -> String {
         ["SHARD", "REPORTS UNTIL", "VEHICLES", "VEHICLES AS OF"],
         &rows,
     )
+}
+
+/// An earlier run may have had other shards, or placed them elsewhere, and a server begins from whatever its folder has.
+fn delete_earlier_checkpoints(paths: &Paths) -> anyhow::Result<()> {
+    if paths.server_folders().exists() {
+        for server in fs::read_dir(paths.server_folders())? {
+            let folder = server?.path().join(daemon::FIRST_CHECKPOINTS_FOLDER);
+            if folder.is_dir() {
+                fs::remove_dir_all(folder)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn write_servers(
