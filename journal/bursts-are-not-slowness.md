@@ -21,7 +21,7 @@ A lag which that explains is no evidence, and nor is the rest of that queue whil
 | A lag counts for nothing for 5 or 10 s after congestion | No gain |
 | **The probe has the queue's length, and a server tells its site of bursts** | All of twelve hard floods became whole |
 
-In `bursts_on_links_that_are_wide_enough_keep_few_out`, ten seconds without the rule had 48 elections and two servers out. With it none is out.
+In `bursts_on_links_that_are_wide_enough_keep_nobody_out`, ten seconds without the rule had 48 elections and two servers out. With it none is out.
 
 ## The control group's leader
 

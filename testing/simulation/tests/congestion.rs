@@ -155,25 +155,17 @@ fn most_out_amid_bursts(seed: u64, servers_a_site: u16) -> usize {
     world.run_until_acked(seconds(20));
     world.is_reporting = true;
     (1..=5).for_each(|site| world.inflict(Fault::NarrowSite(SiteId(site), Some(170_000))));
-    // A server tells its site of bursts only once they have made it late.
+    // A server tells its site of gradual bursts only once they have made it late.
     world.run_for(seconds(60));
     work(&mut world).most_unhealthy
 }
 
-static OUT_AMID_BURSTS: LazyLock<Vec<usize>> =
-    LazyLock::new(|| (1..=8).map(|seed| most_out_amid_bursts(seed, 2)).collect());
-
-/// Bug 107. Each page of the readers holds up its whole site, whose servers share no log and so time no common link.
+/// Bugs 107 and 1280. Each page of the readers, and each change of the directory, holds up its whole site, whose
+/// servers share no log and so time no common link.
 #[test]
-fn bursts_on_links_that_are_wide_enough_keep_few_out() {
+fn bursts_on_links_that_are_wide_enough_keep_nobody_out() {
     assert_eq!(most_out_amid_bursts(1, 1), 0);
-    let out = &*OUT_AMID_BURSTS;
-    assert!(out.contains(&0) && out.iter().all(|it| *it <= 2), "{out:?}");
-}
-
-/// On about half of the seeds, a change of the directory ejects the server that shares its leader's link.
-#[test]
-#[should_panic(expected = "a server is out")]
-fn known_issue_1280_a_burst_that_seldom_comes_keeps_nobody_out() {
-    assert_eq!(*OUT_AMID_BURSTS, [0; 8], "a server is out");
+    for seed in 1..=8 {
+        assert_eq!(most_out_amid_bursts(seed, 2), 0, "seed {seed}");
+    }
 }

@@ -67,6 +67,8 @@ const CHOKED_AFTER: Duration = Duration::from_millis(400);
 const MAX_CHOKED_CREDIT: Duration = Duration::from_secs(3);
 /// A server whose heartbeats already time this many links needs no others to compare a lagging one with.
 const ENOUGH_TO_COMPARE: usize = 8;
+/// Less than this in one turn is not enough for a suspicion, on any link of over 0.5 Mbit/s.
+const SUDDEN_BYTES: u64 = 16_000;
 /// A majority of five: those that can elect a leader by themselves.
 const QUORUM: usize = directory::REPLICAS / 2 + 1;
 
@@ -86,6 +88,8 @@ pub(crate) struct SlowServers {
     output: Output,
     /// The longest burst that it has told its site of since the last tick.
     told_bytes: f32,
+    /// All that it had sent when its output was last checked.
+    checked_bytes: u64,
     ejection: Ejection,
     /// When a round trip to another site was last on time, as of the last tick.
     prompt_at: Duration,
@@ -113,6 +117,7 @@ impl SlowServers {
             starvation: Starvation::default(),
             output: Output::new(now),
             told_bytes: 0.0,
+            checked_bytes: 0,
             ejection: Ejection::new(),
             prompt_at: now,
             late_since: None,
@@ -334,24 +339,32 @@ impl SlowServers {
         let stall = OUTAGE * self.checks.is_stalling(cx.now).into();
         self.checks.queue = self.output.time_for(own + others).saturating_sub(stall);
         self.longest_queue = self.longest_queue.max(self.checks.queue);
+        let added = sent.saturating_sub(std::mem::replace(&mut self.checked_bytes, sent));
+        let is_sudden = added >= SUDDEN_BYTES && self.output.time_for(added as f32) > SERIOUS_LAG;
         if self.output.time_for(own - self.told_bytes) > SERIOUS_LAG {
             self.told_bytes = own;
-            self.tell_of_a_burst(cx, rpc);
+            self.tell_of_a_burst(is_sudden, cx, rpc);
         }
     }
 
-    /// A site's servers may share a link, which this does not cross. If no link of ours has lagged, our bursts delay nobody.
-    fn tell_of_a_burst(&self, cx: &Context, rpc: &mut Rpc) {
+    /// A site's servers may share a link, which this does not cross. A burst that builds up slowly delays nobody until
+    /// our own links lag. A sudden one waits for the word to arrive, or others' probes would queue behind it with no excuse.
+    fn tell_of_a_burst(&self, is_sudden: bool, cx: &Context, rpc: &mut Rpc) {
         let worst = self.links.values().map(|it| (it.site, it.worst_lag()));
         if let Some(me) = cx.layout().members.get(&cx.me)
             && cx.directory().group_version() >= GroupVersion::V2
-            && congestion::reached_by_most(worst) > BULK_LAG
+            && (is_sudden || congestion::reached_by_most(worst) > BULK_LAG)
         {
             let at_home = cx
                 .layout()
                 .servers()
                 .filter(|(id, it)| it.site == me.site && *id != cx.me);
-            at_home.for_each(|(to, _)| rpc.send(to, Message::Burst(self.told_bytes as u32)));
+            for (to, _) in at_home {
+                rpc.send(to, Message::Burst(self.told_bytes as u32));
+                if is_sudden {
+                    rpc.give_our_site_a_head_start(cx.now);
+                }
+            }
         }
     }
 
