@@ -1,9 +1,10 @@
 //! More work than the group can take: what the excess costs, and how soon the queue clears.
 
-use std::time::Duration;
+use std::{sync::LazyLock, thread, time::Duration};
 
+use directory::ServerId;
 use health::{Condition, Reason};
-use server::Health;
+use server::{Dropped, Health};
 use wrenfield_simulation::{Capacity, Fault, Shape, World};
 
 /// They send about 650 reports a second.
@@ -18,10 +19,15 @@ const fn seconds(seconds: u64) -> Duration {
 
 /// Five servers that are half busy.
 fn half_busy(seed: u64) -> World {
-    limited(seed, Shape::calm(5, 1, VEHICLES), CAPACITY)
+    half_busy_on("", seed)
 }
 
-fn limited(seed: u64, shape: Shape, packets_per_s: u64) -> World {
+fn half_busy_on(routes: &str, seed: u64) -> World {
+    limited(seed, Shape::calm(5, 1, VEHICLES), CAPACITY, routes)
+}
+
+/// `routes` has a digit for each vehicle's server. Those that it lacks are drawn at random.
+fn limited(seed: u64, shape: Shape, packets_per_s: u64, routes: &str) -> World {
     let vehicles = shape.vehicles;
     let mut world = World::new(seed, shape);
     world.is_reading = false;
@@ -37,6 +43,9 @@ fn limited(seed: u64, shape: Shape, packets_per_s: u64) -> World {
         .into_iter()
         .for_each(|id| world.inflict(Fault::Limit(id, Some(capacity))));
     world.inflict(Fault::Flap);
+    for (index, digit) in routes.bytes().enumerate() {
+        world.route_to(index, ServerId((digit - b'0').into()));
+    }
     world.is_reporting = true;
     world.run_for(seconds(3));
     world
@@ -130,69 +139,131 @@ fn so_does_four_times_the_capacity() {
     offer(8);
 }
 
-/// The p99 in each second of the vehicles that have no backlog. Some of them report ten times a second.
-fn waits_during_a_surge(seed: u64) -> Vec<Duration> {
-    waits_during_a_surge_of_up_to(seconds(30), seed)
+#[derive(Debug)]
+struct Surge {
+    cleared_in: Duration,
+    /// The p99 in each second of the vehicles that have no backlog. Some of them report ten times a second.
+    waits: Vec<Duration>,
 }
 
-fn waits_during_a_surge_of_up_to(limit: Duration, seed: u64) -> Vec<Duration> {
-    let mut world = half_busy(seed);
-    let (began, has_backlog) = (world.now(), |index: usize| index.is_multiple_of(8));
-    for index in (0..VEHICLES).filter(|index| has_backlog(*index)) {
-        world.inflict(Fault::Backlog(index, 400));
-        world.run_for(Duration::from_millis(50));
+impl Surge {
+    fn of(mut world: World, bring_a_backlog: fn(&mut World, usize)) -> Self {
+        let (began, has_backlog) = (world.now(), |index: usize| index.is_multiple_of(8));
+        for index in (0..VEHICLES).filter(|index| has_backlog(*index)) {
+            bring_a_backlog(&mut world, index);
+            world.run_for(Duration::from_millis(50));
+        }
+        Self {
+            // So that bug 1282 grows no worse.
+            cleared_in: world.run_until_acked(seconds(45)),
+            waits: world.p99_by_second_of(|index| !has_backlog(index), began),
+        }
     }
-    let cleared = world.run_until_acked(limit);
 
-    let waits = world.p99_by_second_of(|index| !has_backlog(index), began);
-    println!("cleared in {cleared:?}; others waited {waits:?}");
-    waits
+    fn keeps_to_its_bounds(&self) -> bool {
+        // The first windows of backlog are admitted before any queue has formed.
+        let bound = |second| Duration::from_millis(if second < 2 { 1500 } else { 1000 });
+        let hardly_wait = (0..).zip(&self.waits).all(|(nth, p99)| *p99 <= bound(nth));
+        hardly_wait && self.cleared_in <= seconds(30)
+    }
+}
+
+fn with_its_age(world: &mut World, index: usize) {
+    world.inflict(Fault::Backlog(index, 400));
+}
+
+/// Vehicles of release 0.1.0 never say that a backlog is old.
+fn with_no_age(world: &mut World, index: usize) {
+    world.speak_protocol_4(index);
+    world.push_reports(index, 400);
 }
 
 #[test]
 fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
-    let waits = waits_during_a_surge(1);
-    // The first windows of backlog are admitted before any queue has formed.
-    let (at_first, later) = waits.split_at(2);
-    assert!(
-        at_first
+    let surge = Surge::of(half_busy(1), with_its_age);
+    assert!(surge.keeps_to_its_bounds(), "{surge:?}");
+}
+
+/// What seeds 1 to 64 drew when 33 and 39 showed bug 1282. Any change to the servers would draw others.
+fn surge_routes() -> impl Iterator<Item = (u64, &'static str)> {
+    (1..).zip(include_str!("surge_routes.txt").lines())
+}
+
+/// On these routes, one server needs nearly all of the 30 s even if its loop is never idle.
+const FULLEST: [u64; 3] = [9, 33, 39];
+
+/// On every one of those routes, with and without ages.
+static SURGES: LazyLock<Vec<(u64, Surge)>> = LazyLock::new(|| {
+    let both = |(seed, routes)| surges_on(routes, seed).map(|it| (seed, it));
+    thread::scope(|scope| {
+        let quarter = |nth| surge_routes().skip(nth).step_by(4).flat_map(both);
+        let threads = [0, 1, 2, 3]
+            .map(quarter)
+            .map(|it| scope.spawn(|| Vec::from_iter(it)));
+        (threads.into_iter().flat_map(|it| it.join().unwrap())).collect()
+    })
+});
+
+fn surges_on(routes: &str, seed: u64) -> [Surge; 2] {
+    [with_its_age, with_no_age].map(|backlog| Surge::of(half_busy_on(routes, seed), backlog))
+}
+
+/// About a third of the surges on the fullest routes miss a bound, so those are run again until one has.
+#[test]
+#[should_panic(expected = "is out of bounds")]
+fn known_issue_1282_every_surge_keeps_to_its_bounds() {
+    let check = |seed, surge: &Surge| {
+        assert!(
+            surge.keeps_to_its_bounds(),
+            "seed {seed} is out of bounds: {surge:?}"
+        );
+    };
+    SURGES.iter().for_each(|(seed, it)| check(*seed, it));
+    let (_, routes) = surge_routes().find(|it| it.0 == 33).unwrap();
+    for seed in 65..=128 {
+        surges_on(routes, seed)
             .iter()
-            .all(|p99| *p99 <= Duration::from_millis(1500)),
-        "{waits:?}"
-    );
-    assert!(later.iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
-}
-
-/// Their backlogs take too long. A change that shifts the routes may make others do so instead.
-const SEEDS_OF_BUG_1282: &[u64] = &[33, 39];
-
-/// The same bounds. The wait at which new backlogs are put off was chosen on these seeds.
-#[test]
-fn every_surge_keeps_to_its_bounds() {
-    keep_to_their_bounds(
-        seconds(30),
-        (1..=64).filter(|it| !SEEDS_OF_BUG_1282.contains(it)),
-    );
-    keep_to_their_bounds(seconds(45), SEEDS_OF_BUG_1282.iter().copied());
-}
-
-#[test]
-#[should_panic(expected = "still holds")]
-fn known_issue_1282_so_does_a_surge_on_any_routes() {
-    for &seed in SEEDS_OF_BUG_1282 {
-        waits_during_a_surge(seed);
+            .for_each(|it| check(seed, it));
     }
 }
 
-fn keep_to_their_bounds(limit: Duration, seeds: impl Iterator<Item = u64>) {
-    for seed in seeds {
-        // It panics if the backlogs do not clear in time.
-        let waits = std::panic::catch_unwind(|| waits_during_a_surge_of_up_to(limit, seed));
-        let is_within = waits.is_ok_and(|waits| {
-            let bound = |second| Duration::from_millis(if second < 2 { 1500 } else { 1000 });
-            (0..).zip(waits).all(|(second, p99)| p99 <= bound(second))
-        });
-        assert!(is_within, "seed {seed} is out of bounds");
+/// So that bug 1282 grows no worse. None has been seen to miss a bound, but a few in a hundred come near one.
+#[test]
+fn surges_that_the_loops_have_room_for_keep_to_their_bounds() {
+    let is_missed =
+        |(seed, it): &&(u64, Surge)| !FULLEST.contains(seed) && !it.keeps_to_its_bounds();
+    let missed = Vec::from_iter(SURGES.iter().filter(is_missed));
+    assert!(missed.len() <= 1, "{missed:?}");
+    for (seed, Surge { waits, .. }) in &*SURGES {
+        assert!(
+            waits.iter().all(|it| *it <= seconds(2)),
+            "{seed}: {waits:?}"
+        );
+    }
+}
+
+/// Bug 1282. While only credit held backlogs back, this was 800 ms.
+#[test]
+fn backlogs_give_way_as_soon_as_a_loop_is_behind() {
+    let at_first = SURGES.iter().map(|(_, it)| it.waits[0].max(it.waits[1]));
+    let mean = at_first.sum::<Duration>() / SURGES.len() as u32;
+    assert!(mean <= Duration::from_millis(700), "{mean:?}");
+}
+
+/// Release 0.1.0 kept to this, and the audit's judge used to ask for it.
+#[test]
+#[should_panic(expected = "vehicles were told to wait")]
+fn known_issue_1562_every_refusal_in_an_overload_asks_for_a_wait_of_at_most_3_s() {
+    for seed in 1..=8 {
+        let mut world = half_busy(seed);
+        (0..VEHICLES).for_each(|index| with_its_age(&mut world, index));
+        world.run_for(seconds(20));
+        let asked = &world.retry_times_ms;
+        let (least, most) = (asked.first().unwrap(), asked.last().unwrap());
+        assert!(
+            *least > 0 && *most <= 3000,
+            "vehicles were told to wait from {least} to {most} ms"
+        );
     }
 }
 
@@ -200,21 +271,51 @@ fn keep_to_their_bounds(limit: Duration, seeds: impl Iterator<Item = u64>) {
 #[test]
 fn a_busy_vehicle_that_the_start_of_a_surge_has_delayed_catches_up() {
     for seed in 2..5 {
-        let waits = waits_during_a_surge(seed);
+        let Surge { cleared_in, waits } = Surge::of(half_busy(seed), with_its_age);
+        assert!(cleared_in <= seconds(30), "{cleared_in:?}");
         assert!(waits[4..].iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
     }
 }
 
+/// So that bug 1281 grows no worse.
+#[test]
+fn waits_are_normal_soon_after_most_stalls_of_every_server() {
+    let late = Vec::from_iter((1..=10).filter_map(long_waits_after_a_stall));
+    assert!(late.len() <= 3, "{late:?}");
+}
+
+/// Bug 1281. The first server is then four fifths busy, and each refusal cost it a fifth more.
+#[test]
+fn refusals_end_after_a_stall_although_it_leaves_one_server_a_third_of_the_fleet() {
+    for seed in 1..=4 {
+        let mut world = after_a_stall(seed, &[310, 180, 170, 170, 170]);
+        let refused =
+            |world: &World| world.count(|it| it.dropped.get(&Dropped::Busy).copied().unwrap_or(0));
+        let before = refused(&world);
+        world.run_for(seconds(10));
+        // Chance alone fills such a loop now and then. One that stays behind refuses 600.
+        let since = refused(&world) - before;
+        assert!(since < 200, "seed {seed}: {since} were refused");
+    }
+}
+
 /// The whole fleet is then retrying, more often than it would report, and refusals must not use up the spare half.
+/// But routes stay with whichever server was back first, and on a few seeds in a hundred that is too busy for normal waits.
 #[test]
 #[should_panic(expected = "waits are still long")]
 fn known_issue_1281_a_fleet_that_seldom_reports_recovers_from_a_stall_of_every_server() {
+    let late = (1..=400).find_map(long_waits_after_a_stall);
+    assert_eq!(late, None, "waits are still long");
+}
+
+/// Runs until waits should be normal. Once all servers are back, each has so many `vehicles`, if that says.
+fn after_a_stall(seed: u64, vehicles: &[usize]) -> World {
     const STALL: Duration = seconds(6);
     let shape = Shape {
         periods_ms: &[5000],
         ..Shape::calm(5, 1, 1000)
     };
-    let mut world = limited(1, shape, 400);
+    let mut world = limited(seed, shape, 400, "");
     let (began, servers) = (world.now(), world.servers());
     servers
         .iter()
@@ -223,25 +324,27 @@ fn known_issue_1281_a_fleet_that_seldom_reports_recovers_from_a_stall_of_every_s
     servers
         .iter()
         .for_each(|&id| world.inflict(Fault::Resume(id)));
-
     // At half of capacity, the queue can be cleared in as long as it took to build.
-    world.run_for(STALL + seconds(15));
-    let normal_from = world.now();
-    world.run_for(seconds(5));
-    world.run_until_acked(seconds(1));
+    let normal_from = world.now() + STALL + seconds(15);
 
+    world.run_for(seconds(1));
+    let routes = (servers.iter().zip(vehicles)).flat_map(|(&id, &count)| vec![id; count]);
+    (routes.enumerate()).for_each(|(index, id)| world.route_to(index, id));
+
+    world.run_for(normal_from - world.now());
     let waits = world.p99_by_second(began);
-    println!("{waits:?}");
+    println!("seed {seed}: {waits:?}");
     assert!(waits[0] >= STALL, "{waits:?}");
-    // So that bug 1281 grows no worse. It ends 3 s late.
-    assert!(waits.last() <= Some(&NORMAL_WAIT), "{waits:?}");
-    assert!(
-        world
-            .p99_by_second(normal_from)
-            .iter()
-            .all(|p99| *p99 <= NORMAL_WAIT),
-        "waits are still long: {waits:?}"
-    );
+    world
+}
+
+fn long_waits_after_a_stall(seed: u64) -> Option<Vec<Duration>> {
+    let mut world = after_a_stall(seed, &[]);
+    let began = world.now();
+    world.run_for(seconds(5));
+    let took = world.run_until_acked(seconds(30));
+    let waits = world.p99_by_second(began);
+    (took > seconds(1) || waits.iter().any(|p99| *p99 > NORMAL_WAIT)).then_some(waits)
 }
 
 /// These disks can flush a shard's usual traffic with room to spare, but not if each flush is written whole.

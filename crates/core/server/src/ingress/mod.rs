@@ -86,6 +86,7 @@ impl Ingress {
     ) {
         // Peers' frames are read before datagrams, so no verdict waits in the socket's queue.
         let lag = leaders_lag.max(load.shedder.lag(cx.now));
+        (self.receiver).pause_backlogs(&verdicts, load.shedder.is_behind(), cx.now);
         let output = &mut Output::new(&mut out.replies, &mut load.counters);
         self.receiver
             .on_verdicts(now(cx), verdicts, key_step, lag, output);

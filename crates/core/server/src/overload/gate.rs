@@ -23,6 +23,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// However full it is, a gate lets in another vehicle this often. On a slow path, those that it is serving would
 /// otherwise keep every place for minutes. If the queue then grows too long, it is they who are sent away.
 const NEWCOMER_EVERY: Duration = Duration::from_millis(500);
+/// A lane with nothing under way gets no verdict that could end its pause.
+const LONGEST_PAUSE: Duration = replication::TICK;
 
 /// What sets one class ahead of another.
 #[derive(Clone, Copy)]
@@ -70,6 +72,7 @@ pub(crate) struct Gate {
     hurried: Option<SessionId>,
     /// See [`NEWCOMER_EVERY`].
     newcomer_due: Duration,
+    paused_until: Duration,
 }
 
 impl Gate {
@@ -84,6 +87,7 @@ impl Gate {
             packets: 0,
             hurried: None,
             newcomer_due: Duration::ZERO,
+            paused_until: Duration::ZERO,
         }
     }
 
@@ -137,7 +141,16 @@ impl Gate {
     }
 
     fn is_open(&self, now: Duration) -> bool {
-        self.packets == 0 && self.credit.left(now) > 0
+        self.packets == 0 && self.has_credit(now)
+    }
+
+    fn has_credit(&self, now: Duration) -> bool {
+        now >= self.paused_until && self.credit.left(now) > 0
+    }
+
+    /// While it is paused only its floor passes. Credit takes several rounds to shrink, and as many to grow back.
+    pub fn pause(&mut self, is_paused: bool, now: Duration) {
+        self.paused_until = now + LONGEST_PAUSE * is_paused.into();
     }
 
     /// A packet has come after its successor went through. It follows at once, or the successor would be wasted.
@@ -199,7 +212,7 @@ impl Gate {
 
     /// The next packet that may go, and what it has cost in credit. Those that are not `wanted` are dropped.
     pub fn pass(&mut self, wanted: impl Fn(u64) -> bool, now: Duration) -> Option<(Queued, usize)> {
-        let has_credit = self.credit.left(now) > 0;
+        let has_credit = self.has_credit(now);
         if !has_credit && self.earned <= 0 {
             return None;
         }

@@ -17,6 +17,8 @@ const TARGET: Duration = Duration::from_millis(100);
 const BURST: Duration = Duration::from_millis(750);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
+/// By now bulk has given way. Vehicles that come straight back could by themselves keep the loop behind for ever.
+const SPARING_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Shedder {
     /// How long this turn's input has waited.
@@ -59,7 +61,10 @@ impl Shedder {
             self.overloaded_until = now + OVERLOAD_LINGERS;
             self.refused_the_last ^= true;
             if self.refused_the_last {
-                return Err(self.waitlist.join(session, now));
+                return Err(match self.waitlist.has_stood_for(now) < SPARING_AFTER {
+                    true => self.waitlist.join(session, now),
+                    false => self.waitlist.join_sparingly(session, now),
+                });
             }
         }
         self.waitlist.on_admitted(now);
@@ -70,7 +75,9 @@ impl Shedder {
     /// were refused are still away. After that they are, or each moment of shedding would leave the loop idle for seconds.
     pub fn lag(&self, now: Duration) -> Duration {
         let is_spared = now < self.overloaded_until && self.waitlist.is_awaiting_any(now);
-        self.waited.max(TARGET * u32::from(is_spared))
+        // Backlogs pause whenever the loop is behind. To shrink their credit as soon would leave it idle afterwards.
+        let lag = self.waited - BULK_LAG.min(self.waited / 2);
+        lag.max(TARGET * u32::from(is_spared))
     }
 
     pub fn waited(&self) -> Duration {

@@ -18,6 +18,8 @@ const MEASURE_OVER: Duration = Duration::from_millis(500);
 const FEWEST_TO_GO_BY: u32 = 10;
 /// So many are asked back for each that is admitted, so that room which appears is found.
 const RETURNS_FOR_EACH: u32 = 2;
+/// So returns fit beside fresh reports that take four fifths of a loop.
+const ADMITTED_FOR_EACH_SPARING_RETURN: u32 = 4;
 /// By then a vehicle that was refused has come back, with its jitter and any backoff of its own.
 pub(super) const RETURNS_WITHIN: Duration = Duration::from_secs(2);
 
@@ -46,10 +48,22 @@ impl Waitlist {
 
     /// Returns how long the vehicle should wait.
     pub fn join(&mut self, session: SessionId, now: Duration) -> Duration {
+        self.take_a_place(MEASURE_OVER / RETURNS_FOR_EACH, session, now)
+    }
+
+    /// The same, where each return uses up some of the very room that it is looking for.
+    pub fn join_sparingly(&mut self, session: SessionId, now: Duration) -> Duration {
+        self.take_a_place(
+            MEASURE_OVER * ADMITTED_FOR_EACH_SPARING_RETURN,
+            session,
+            now,
+        )
+    }
+
+    /// As many come back in each `span` as were admitted in the last [`MEASURE_OVER`].
+    fn take_a_place(&mut self, span: Duration, session: SessionId, now: Duration) -> Duration {
         self.measure(now);
-        let spacing = MEASURE_OVER
-            / RETURNS_FOR_EACH
-            / self.admitted.0.max(self.admitted.1).max(FEWEST_TO_GO_BY);
+        let spacing = span / self.admitted.0.max(self.admitted.1).max(FEWEST_TO_GO_BY);
         let Run { since, until, last } = self.standing(now).unwrap_or(Run {
             since: now,
             until: now,

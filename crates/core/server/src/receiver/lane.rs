@@ -351,6 +351,7 @@ mod tests {
                     plain_bytes: 0,
                 },
                 rank: Rank {
+                    acked_after_ms: None,
                     class: packet.class,
                     streak: 0,
                     left_out: 0,

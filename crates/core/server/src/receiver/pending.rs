@@ -48,6 +48,8 @@ pub(super) struct Rank {
     pub left_out: u8,
     /// The next packet of its session was refused, so those beyond that would only meet a gap.
     pub ends_a_flight: bool,
+    /// How long it took, once its vehicle has been told that it is saved.
+    pub acked_after_ms: Option<u16>,
 }
 
 /// One of [`Pending::packets_of`].
@@ -58,6 +60,13 @@ pub(super) struct Earlier<'a> {
     pub packet: &'a ToAnswer,
     pub rank: Rank,
     pub is_waiting: bool,
+}
+
+impl Earlier<'_> {
+    pub fn was_acked_since(&self, time: Duration) -> bool {
+        (self.rank.acked_after_ms)
+            .is_some_and(|ms| self.slot.arrived + Duration::from_millis(ms.into()) >= time)
+    }
 }
 
 pub(super) enum About {

@@ -8,7 +8,7 @@ use super::{
     lane::gate_of,
     lanes::Lanes,
     opener::OpenedPacket,
-    pending::{Pending, Rank},
+    pending::{Earlier, Pending, Rank},
 };
 use crate::{
     ReturnPath,
@@ -42,7 +42,10 @@ pub(super) fn triage(
     let mut left_out = 0;
     if ahead_by.is_some_and(|it| it < 0) {
         let mut on_their_way = Vec::new();
-        for other in earlier().filter(|it| it.is_waiting) {
+        // A retry that was already in the socket when the ack left does not show that the ack was lost.
+        let queued_at = now.saturating_sub(shedder.waited());
+        let has_crossed = |it: &Earlier<'_>| shedder.is_behind() && it.was_acked_since(queued_at);
+        for other in earlier().filter(|it| it.is_waiting || has_crossed(it)) {
             if other.packet.tag == packet.tag && other.packet.bytes == packet.bytes {
                 return Triage::CopyOf(other.id);
             } else if other.packet.tag == packet.tag {
@@ -53,7 +56,7 @@ pub(super) fn triage(
             // From another address its ack would go astray, and an attacker's copy could silence the vehicle.
             if overlap > 0
                 && other.slot.path.vehicle == path.vehicle
-                && lanes.expects(other.slot.place)
+                && (!other.is_waiting || lanes.expects(other.slot.place))
             {
                 let before = packet.first.0.wrapping_sub(other.packet.first.0) as u8;
                 on_their_way.push(other.rank.left_out.saturating_sub(before)..overlap);
@@ -122,6 +125,7 @@ pub(super) fn triage(
         streak: streak.unwrap_or(0),
         left_out,
         ends_a_flight: false,
+        acked_after_ms: None,
     })
 }
 
