@@ -56,7 +56,12 @@ def hurt_old_and_new(stage, dice, retired, when):
         server.kill()
 
 
-def autosplit(found, dice):
+def known_issue_1561(found, dice):
+    """`autosplit`, with the added vehicles spread over their site's shards."""
+    autosplit(found, dice, are_in_one_shard=False)
+
+
+def autosplit(found, dice, are_in_one_shard=True):
     """One site's shards are hot and servers are added. Whoever plans a split fails as soon as it shows."""
     stage, retired = with_a_long_past(found, dice, bulk_senders=16, hoarders=6)
     faults, group = stage.faults, stage.group
@@ -94,7 +99,8 @@ def autosplit(found, dice):
         stage.recover()
         known = shards()
         # A reason for another split. Spread evenly, they would raise the fair share as much as any shard's.
-        stage.take_on(bulk_senders=8, home="s1", suits=lambda it: it >> 48 == 0 and it % 4 == 3)
+        picked = {"suits": lambda it: it >> 48 == 0 and it % 4 == 3} if are_in_one_shard else {}
+        stage.take_on(bulk_senders=8, home="s1", **picked)
 
     is_settled = any(is_still() for _ in range(5))
     stage.tried("autosplit", is_settled, "under a steady load, shards stop splitting and moving")

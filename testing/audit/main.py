@@ -9,13 +9,13 @@ import shutil
 import subprocess
 import time
 import traceback
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from group import Stalled, place_in_scenario
 from local import LocalGroup
 from record import Record, Tried
-from scenarios import SCENARIOS
+from scenarios import KNOWN_STALLS, SCENARIOS
 from stage import Stage
 from verdict import collect_errors_of_threads, examine, exit_with, report
 
@@ -71,6 +71,20 @@ def audit(name, options):
     return result
 
 
+@contextmanager
+def any_known_stall(name):
+    known = KNOWN_STALLS.get(name)
+    try:
+        yield
+    except Stalled as stalled:
+        if not (known and str(stalled).endswith(known)):
+            raise
+        print(f"  {name} failed as expected: {stalled}", flush=True)
+    else:
+        if known:
+            print(f"  {name} did not show its issue this time", flush=True)
+
+
 def play(name, options, record, own_errors):
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         raise OSError("could not make a network namespace")
@@ -90,7 +104,8 @@ def play(name, options, record, own_errors):
             return stages[0]
 
         try:
-            SCENARIOS[name](found, random.Random(f"{name} {options.seed}"))
+            with any_known_stall(name):
+                SCENARIOS[name](found, random.Random(f"{name} {options.seed}"))
             stages[0].recover()
             stages[0].drain()
             stages[0].read_everything()

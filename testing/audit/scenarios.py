@@ -11,7 +11,7 @@ import attacks
 from access import credentials, replaced
 from damage import deleted, flipped, moving, revived, revived_former, running, three_damaged, truncated
 from flushes import flushes
-from growth import autosplit, new_sites, shrink
+from growth import autosplit, known_issue_1561, new_sites, shrink
 from health import advice, safe_to
 from history import archive, coded, full
 from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
@@ -283,7 +283,7 @@ SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         # The longer ones first, for when not all are played at once.
-        *(autosplit, regions, new_sites, new_region, shrink),
+        *(autosplit, known_issue_1561, regions, new_sites, new_region, shrink),
         *(split_failovers, split_blackouts, split_keys, split_history, split_surge),
         *(surge, saturated, bursts, flood, flood_archive),
         *(roots, blackouts, tickets, hung, all_hung, squeezed, safe_to),
@@ -293,3 +293,6 @@ SCENARIOS = {
         *(disks, damage, chaos, schedule, rekeys, members, routes, hostile, spray, advice),
     )
 }
+
+# Each is expected to stall while it waits for this. All else that it does is judged as usual.
+KNOWN_STALLS = {"known_issue_1561": "a shard to split by itself"}

@@ -169,12 +169,16 @@ fn known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick() {
 
 /// Vehicle 0 has a page of some 50 kB.
 fn with_a_large_page(servers_a_site: u16) -> World {
+    with_a_large_page_on(13, servers_a_site)
+}
+
+fn with_a_large_page_on(seed: u64, servers_a_site: u16) -> World {
     let shape = Shape {
         periods_ms: &[1000],
         flush_bytes: 32 << 20,
         ..Shape::calm(SITES.into(), servers_a_site, 20)
     };
-    let mut world = reporting_as(13, shape);
+    let mut world = reporting_as(seed, shape);
     world.push_reports(0, 500);
     world.run_until_acked(seconds(20));
     world
@@ -204,7 +208,10 @@ fn read_all_at_once(world: &mut World, one_in: u64) {
     // So that what is left of bug 590 grows no worse.
     assert!(worst(&waits) <= seconds(6), "{waits:?}");
     assert!(worst(&waits) <= 2 * FRESH_WAIT, "reports waited {waits:?}");
-    assert!((one_in - 1) * queries.answered > queries.refused + queries.timed_out);
+    assert!(
+        (one_in - 1) * queries.answered > queries.refused + queries.timed_out,
+        "too few were answered"
+    );
 }
 
 /// Bug 590.
@@ -229,6 +236,18 @@ fn nor_do_they_wait_if_the_links_have_only_just_narrowed() {
     narrow_every_site(&mut world, 125_000);
     // A fifth cross no link, and these links have room for under two pages a second.
     read_all_at_once(&mut world, 4);
+}
+
+/// That test asked for this before all pages had one limit, which costs some of a burst.
+#[test]
+#[should_panic(expected = "too few were answered")]
+fn known_issue_590_and_a_third_of_those_reads_are_answered() {
+    for seed in 13..45 {
+        let mut world = with_a_large_page_on(seed, 4);
+        read_one_at_a_time(&mut world);
+        narrow_every_site(&mut world, 125_000);
+        read_all_at_once(&mut world, 3);
+    }
 }
 
 /// What the wide link took in a round trip is in the queue before any receipt can tell of it.

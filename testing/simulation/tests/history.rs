@@ -132,18 +132,43 @@ fn a_backlog_is_not_refused_because_flushes_wait_to_be_marked_durable() {
     world.run_until_acked(seconds(1));
 }
 
-/// One entry is many times a flush here, so two flushes can take all the memory that followers allow.
-/// Were the mark refused, each would wait for 5 s and then write a whole copy.
-#[test]
-fn followers_that_are_full_of_flushes_take_the_entry_that_marks_one_durable() {
+/// With the vehicles of one shard.
+fn with_tiny_flushes(seed: u64) -> (World, Vec<usize>) {
     let shape = Shape {
         flush_bytes: 1 << 10,
         ..Shape::calm(5, 1, 500)
     };
-    let mut world = World::new(1, shape);
+    let mut world = World::new(seed, shape);
     world.is_reading = false;
     world.run_until_whole(seconds(10));
     let vehicles = Vec::from_iter((0..500).filter(|&it| world.shard_of(it) == world.shard_of(0)));
+    (world, vehicles)
+}
+
+/// On over half of the seeds, the round of long reports takes longer.
+#[test]
+#[should_panic(expected = "a round took")]
+fn known_issue_1560_each_round_of_reports_is_saved_in_4_s_however_small_flushes_are() {
+    for seed in 1..=32 {
+        let (mut world, vehicles) = with_tiny_flushes(seed);
+        let rounds = [(); 12].map(|()| {
+            vehicles.iter().for_each(|&it| world.push_reports(it, 2));
+            // So that it grows no worse.
+            world.run_until_acked(seconds(20))
+        });
+        world.audit();
+        assert!(
+            rounds.iter().all(|it| *it <= seconds(4)),
+            "a round took too long: {rounds:?}"
+        );
+    }
+}
+
+/// One entry is many times a flush here, so two flushes can take all the memory that followers allow.
+/// Were the mark refused, each would wait for 5 s and then write a whole copy.
+#[test]
+fn followers_that_are_full_of_flushes_take_the_entry_that_marks_one_durable() {
+    let (mut world, vehicles) = with_tiny_flushes(1);
     for _ in 0..12 {
         let saved = |world: &World| vehicles.iter().map(|&it| world.acked(it)).sum::<u64>();
         let all = saved(&world) + 2 * vehicles.len() as u64;

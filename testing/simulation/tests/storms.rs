@@ -1,6 +1,8 @@
 //! Random overlapping faults. `.ci/run` runs several hundred more seeds than this.
 
-use wrenfield_simulation::{Trace, storm, storms, storms_of_alike_reports};
+use std::time::Duration;
+
+use wrenfield_simulation::{Shape, Trace, flood, storm, storms, storms_of_alike_reports};
 
 #[test]
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
@@ -36,6 +38,35 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
         tally.reports_fed > 0 && tally.expiries_seen > 0,
         "the data calls were not tested: {tally:?}"
     );
+}
+
+/// They showed bugs 590, 794, 795 and 940, and one failure that was not traced. Their events have since shifted, so it is
+/// those bugs' scripted tests that guard them.
+#[test]
+fn so_they_do_on_seeds_that_once_failed() {
+    for seed in [361, 604_945, 605_030, 605_559, 606_117, 607_127] {
+        let (_, failures) = storms(seed..seed + 1, Trace::default());
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
+}
+
+/// A storm asks only that its flood ends. This is the bound that it used to have, in the shape of storm that missed it.
+#[test]
+#[should_panic(expected = "the flood was late")]
+fn known_issue_731_a_flood_clears_in_ten_times_what_its_links_need() {
+    for seed in 0..400 {
+        let shape = Shape {
+            flush_bytes: 4 << 10,
+            longest_sync_ms: 60,
+            seed_period: Duration::from_secs(2),
+            ..Shape::calm(5, 1, 6)
+        };
+        assert_eq!(
+            flood(seed, shape),
+            Duration::ZERO,
+            "the flood was late, on seed {seed}"
+        );
+    }
 }
 
 #[test]

@@ -4,11 +4,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::SiteId;
-use rand::{Rng, seq::IteratorRandom};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{ACKED_WITHIN, Spell, Tally, WHOLE_WITHIN};
-use crate::{Fault, World, event_queue::ms};
+use crate::{Fault, Shape, World, event_queue::ms};
 
 const CALM_FOR: Duration = Duration::from_secs(10);
 /// What a report of the usual length adds to its leader's link, for its four followers.
@@ -34,8 +34,17 @@ impl Spell<'_> {
     }
 }
 
-/// The group must be whole, and is again when this returns.
-pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
+/// A flood with no storm before it. Returns by how much it outlasted ten times what its links needed, and 15 s.
+pub fn flood(seed: u64, shape: Shape) -> Duration {
+    let mut world = World::new(seed, shape);
+    world.is_reporting = true;
+    world.run_until_whole(WHOLE_WITHIN);
+    let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+    run(&mut world, rng, &mut Tally::default())
+}
+
+/// The group must be whole, and is again when this returns. See [`flood`].
+pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) -> Duration {
     // Lost frames and datagrams make waits of their own, which would hide those for bulk.
     (world.shape.frame_mishaps, world.shape.datagram_mishaps) = (0.0, 0.0);
     world.run_until_acked(ACKED_WITHIN);
@@ -59,7 +68,7 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
     (away.into_iter()).for_each(|index| world.inflict(Fault::Backlog(index, reports)));
     // Tiny flushes can be slower than the links. And syncs that vary widely pass for lag, which leaves a vehicle
     // a packet in every few round trips. So this asks only that the queue ends. `tests/flow.rs` asks for full links.
-    world.run_until_acked(ACKED_WITHIN + Duration::from_secs(reports / 10));
+    let took = world.run_until_acked(ACKED_WITHIN + Duration::from_secs(reports / 10));
     world.run_until_acked(ACKED_WITHIN);
 
     let wait = longest_since(world, began);
@@ -72,6 +81,8 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
         world.inflict(Fault::NarrowSite(site, None));
     }
     tally.floods += 1;
+    // A third of the link is in use, and one vehicle cannot always fill the rest.
+    took.saturating_sub(ACKED_WITHIN + Duration::from_secs(10 * link_seconds))
 }
 
 fn sent_by_site(
