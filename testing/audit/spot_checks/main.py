@@ -39,6 +39,8 @@ parser.add_argument("--at-once", type=int, default=4)
 parser.add_argument("--here", help=argparse.SUPPRESS)
 options = parser.parse_args()
 os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
+# Servers keep their restart proofs only on a tmpfs, and without those every crash counts as a reboot.
+os.environ.setdefault("TMPDIR", "/dev/shm")
 os.chdir(HERE.parents[2])
 if options.here:
     CHECKS[options.here]()
