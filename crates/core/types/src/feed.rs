@@ -200,6 +200,7 @@ pub struct FeedPage {
     /// Of the vehicles whose reports these are, if the reader asked for them.
     pub names: Option<Box<Names>>,
     /// For a shard that has split, the server that was called adds the alarms, which its descendants have taken over.
+    /// Such a shard always gives this, with no alarms, since that server's directory may not yet show the split.
     #[serde(default, with = "directory::since_v2::hint")]
     pub flagged: Option<Box<Flagged>>,
 }

@@ -19,7 +19,8 @@ use super::{
 pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure> {
     let directory = caller.directory()?;
     let (layout, shard) = (&directory.layout, page.next.shard);
-    if layout.phase(shard) != Some(Phase::Closed) {
+    let may_have_closed = page.flagged.as_ref().is_some_and(|it| it.alarms == 0);
+    if layout.phase(shard) != Some(Phase::Closed) && !may_have_closed {
         if caller.holder.scope.is_partial()
             && let Some(mut flagged) = page.flagged.take()
         {

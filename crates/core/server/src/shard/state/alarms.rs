@@ -95,7 +95,10 @@ impl State {
             follows_loss: since.and_then(|it| self.loss_before(it)),
             ..Flagged::default()
         };
-        if self.alarms.count() > 0 && self.stage.children().is_none() {
+        if self.stage.children().is_some() {
+            return Some(flagged.into());
+        }
+        if self.alarms.count() > 0 {
             flagged.alarms = self.alarms.count();
             (flagged.sessions).extend(sessions.filter(|it| self.is_perhaps_incomplete(*it)));
         }
