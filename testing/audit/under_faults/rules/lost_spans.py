@@ -26,7 +26,7 @@ def copied_ms(truth, v):
 
 
 def may_be_a_blackouts(truth, e, gap):
-    """A query by date is refused for every earlier blackout too. By bug 1720, the founding counts as one."""
+    """A query by date is refused for every earlier blackout too. Before group version 3, the founding is one."""
     faults = [it["t1"] + it.get("length", 0) for it in truth.of["fault"] if it["t1"] < truth.copied]
     latest = max(faults, default=truth.began) + DATE_SLACK_S
     return {"since_ms", "until_ms"} & set(e["ask"]) and 0 < gap["from"] < 1000 * latest + truth.date_error_ms

@@ -23,6 +23,9 @@ pub(crate) struct Calendar {
     steps: Vec<(GroupTime, ClockOffset)>,
     /// Spans of group time that nobody measured: each leads up to the first entry of an era.
     blackouts: Vec<Range<GroupTime>>,
+    /// The ends of those that a leader did measure, as when the eras of a new group are joined.
+    #[serde(with = "directory::since_v3")]
+    measured: Vec<GroupTime>,
 }
 
 impl Calendar {
@@ -57,9 +60,25 @@ impl Calendar {
         }
     }
 
+    /// For the blackout that has just been added.
+    pub fn note_as_measured(&mut self, end: GroupTime) {
+        self.measured.push(end);
+        // The first may be several that have been joined.
+        let later = self.blackouts.iter().skip(1);
+        self.measured
+            .retain(|end| later.clone().any(|it| it.end == *end));
+    }
+
+    /// Those after the first entry in which, for all that is known, no server ran.
+    pub fn unmeasured_blackouts(&self) -> impl Iterator<Item = &Range<GroupTime>> {
+        let blackouts = self.blackouts.iter();
+        blackouts.filter(|it| it.start > GroupTime(0) && !self.measured.contains(&it.end))
+    }
+
     pub fn forget_after(&mut self, position: GroupTime) {
         self.steps.retain(|it| it.0 <= position);
         self.blackouts.retain(|it| it.end <= position);
+        self.measured.retain(|end| *end <= position);
     }
 
     /// Oldest first. The first is from position 0 to the first entry of the root's log.

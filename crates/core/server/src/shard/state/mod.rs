@@ -163,6 +163,7 @@ impl State {
             self.ledger.keys_since.get_or_insert(self.time);
         }
         let (mut effects, mut is_accounted_for) = (Effects::default(), false);
+        let mut is_measured = true;
         for command in header.commands() {
             match command {
                 Command::Open(ref handover) => {
@@ -223,11 +224,16 @@ impl State {
                 _ => {}
             }
             is_accounted_for |= matches!(command, Command::EnterEra(_) | Command::Restored { .. });
+            let era = self.ledger.era;
             self.ledger.apply(&command);
+            is_measured &= self.ledger.era == era || matches!(command, Command::EnterEra(_));
             self.stage.apply(&command);
         }
         if self.ledger.era != previous_era {
             self.calendar.add_blackout(previous_time..self.time);
+            if is_measured && previous_time < self.time && self.ledger.version >= V3 {
+                self.calendar.note_as_measured(self.time);
+            }
             effects.ends_a_blackout = !is_accounted_for && previous_era != Default::default();
         }
         (entry, effects)

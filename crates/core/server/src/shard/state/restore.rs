@@ -351,12 +351,7 @@ impl Restored {
 
     /// Any of them may have been a return to snapshots, which nothing records.
     pub fn doubt_every_blackout(&mut self) {
-        let blackouts = self
-            .state
-            .calendar
-            .blackouts()
-            .iter()
-            .filter(|it| it.start > GroupTime(0));
+        let blackouts = self.state.calendar.unmeasured_blackouts();
         let spans = Vec::from_iter(blackouts.map(|it| self.state.span_of_dates(it.clone())));
         self.state.unknown.extend(spans);
     }

@@ -329,6 +329,24 @@ mod tests {
         }
     }
 
+    /// Bug 1720.
+    #[test]
+    fn a_change_of_era_is_a_doubtful_blackout_only_if_its_leader_did_not_count_through_it() {
+        let mut state = State::new(ShardId(0));
+        state.ledger.version = GroupVersion::V3;
+        let end_tickets = |era| Command::EndTickets {
+            series: None,
+            rollovers: Default::default(),
+            era: Era(era),
+        };
+        apply(&mut state, 10, 10, [end_tickets(1)]);
+        apply(&mut state, 20, 20, [Command::EnterEra(Era(2))]);
+        apply(&mut state, 30, 30, [end_tickets(3)]);
+
+        let doubtful = Vec::from_iter(state.calendar.unmeasured_blackouts());
+        assert_eq!(doubtful, [&(GroupTime(20)..GroupTime(30))]);
+    }
+
     #[test]
     fn a_log_that_begins_after_a_restore_has_lost_nothing() {
         let mut state = State::new(ShardId(0));
