@@ -11,3 +11,4 @@ Zones were named while the archive was paused. A restore dropped them, and the l
 **Cost.** Each such change in a pause adds one backup of each shard, which stays until the pause ends.
 
 **Test.** `backups::settings_and_a_fresh_rekey_are_backed_up_in_a_pause`.
+At first it passed without the fix. Like two older tests beside it, it sent two settings of the archive at once, so the one that it was about need not take effect. Each now sends one.

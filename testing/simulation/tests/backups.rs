@@ -12,13 +12,17 @@ const fn seconds(seconds: u64) -> Duration {
 }
 
 fn archiving(seed: u64) -> World {
+    archiving_to(seed, Archive::new("lake".into(), 3))
+}
+
+fn archiving_to(seed: u64, archive: Archive) -> World {
     let shape = Shape {
         flush_bytes: 16 << 10,
         ..Shape::calm(3, 2, 8)
     };
     let mut world = World::new(seed, shape);
     world.run_until_whole(seconds(10));
-    world.set_archive(Archive::new("lake".into(), 3));
+    world.set_archive(archive);
     world.is_reporting = true;
     world
 }
@@ -48,8 +52,7 @@ fn a_backup_never_names_an_object_that_has_been_deleted() {
 
 #[test]
 fn a_revocation_is_backed_up_long_before_the_next_routine_backup() {
-    let mut world = archiving(2);
-    world.set_archive(Archive::new("lake".into(), 86_400));
+    let mut world = archiving_to(2, Archive::new("lake".into(), 86_400));
     world.run_for(seconds(40));
     let (session, shard) = (world.session_of(2), world.shard_of(2));
     let saved = |world: &World| {
@@ -89,8 +92,7 @@ fn settings_and_a_fresh_rekey_are_backed_up_in_a_pause() {
 /// Bug 1647.
 #[test]
 fn a_step_of_the_clocks_is_backed_up() {
-    let mut world = archiving(2);
-    world.set_archive(Archive::new("lake".into(), 86_400));
+    let mut world = archiving_to(2, Archive::new("lake".into(), 86_400));
     world.run_for(seconds(40));
     let before = world.directory().clock_steps.clone();
 
@@ -105,8 +107,7 @@ fn a_step_of_the_clocks_is_backed_up() {
 }
 
 fn change_every_setting(archive: Archive) -> World {
-    let mut world = archiving(2);
-    world.set_archive(archive);
+    let mut world = archiving_to(2, archive);
     world.run_for(seconds(40));
     let autosplit = Autosplit {
         window_s: 77.try_into().unwrap(),
