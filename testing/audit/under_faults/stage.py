@@ -367,6 +367,8 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         )
         if purge and (removed := self.removed()):  # Or no later purge would succeed, and so none be judged.
             self.g.run("declare-wiped", *removed, timeout=20)
+        if purge:  # Likewise after an upgrade.
+            self.g.run("declare-wiped", "--earlier-disks", timeout=20)
         seen = bool(samples) and bool(self.search(van, samples, 0))
         t0 = now()
         self.record("erasing", v=van["v"], below=None, id=t0)

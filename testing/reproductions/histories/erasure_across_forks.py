@@ -1,20 +1,26 @@
 """Disks go back to snapshots unnoticed, and run on. A restore is given both sides' disks, and one side has erased a van. That must
 cover just the reports from before it, whatever their numbers.
 
-`earlier` (bug 1640): the first side erased it, and the second is kept. `later` (1641): the second erased it, and the first is kept."""
+`earlier` (bug 1640): the first side erased it, and the second is kept. `later` (1641): the second erased it, and the first is kept.
+`part`: that erasure spared a report which both sides have, so it must spare all after that."""
 
 import shutil
 import sys
 
 from group import cannot_tell, need, verdict
 from https import call
+from restore_rig import wait_for
 from survivors_rig import Survivors
 
 
 def live(side, count, is_kept):
     need(group.report("van", sent := [f"{side}{n}" for n in range(count)], patience=90), "acks")
     if not is_kept:
-        group.must("erase", "van", "--yes")
+        if is_partial:
+            erase = lambda: call(group, 1, "admin", "POST", f"/v1/sessions/{session}/erase", {"below": 1})
+            wait_for("the erasure", lambda: erase() == (200, {"waiting_for": []}))
+        else:
+            group.must("erase", "van", "--yes")
         need(group.report("van", ["lost"], patience=90), "an ack")
     need(group.report("witness", [side], patience=90), "an ack")
     return sent
@@ -33,9 +39,11 @@ def elect_beyond(others):
 
 
 group, keeps_the_first = Survivors(), "later" in sys.argv
+is_partial, session = "part" in sys.argv, group.van
 group.enroll("witness")
+need(group.report("van", ["shared"], patience=90), "an ack")
 group.take_cold_copy(snapshot=True)
-live("first", 20, keeps_the_first)
+earlier = live("first", 20, keeps_the_first)
 if keeps_the_first:
     elect_beyond(term() + 4)
 first_term = term()
@@ -51,4 +59,5 @@ group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
 if group.query("witness", "--skip-lost")[0] != ["first" if keeps_the_first else "second"]:
     cannot_tell("extra elections made the restore keep the other side")
 left = group.query("van", "--skip-lost")
-verdict(left != ([] if keeps_the_first else sent, 0), f"the van has {left}")
+due = ["shared", *earlier] if is_partial else [] if keeps_the_first else sent
+verdict(left != (due, 0), f"the van has {left}")

@@ -2,7 +2,8 @@
 backup with those endings. The erased van reports again, under the same numbers. A restore is then given a source that has the endings.
 It must keep them (bug 1643), and the later reports too (1640).
 
-That source is the `store` that the recovery forgot, or that beside a `second-store`, or the lost servers' `disks`."""
+That source is the `store` that the recovery forgot, or that beside a `second-store`, or the lost servers' `disks`.
+`split`: the vans' shard splits after the recovery."""
 
 import sys
 
@@ -20,6 +21,8 @@ group.must("revoke", "stolen")
 group.must("erase", "van", "--yes")
 group.lose_the_others()
 group.recover_unsafely(None)
+if "split" in sys.argv:
+    group.must("split", 0)
 need(group.report("van", later := [f"later{n}" for n in range(10)], patience=90), "later acks")
 options = ["--trust-removed-disks"]
 if "second-store" in sys.argv:

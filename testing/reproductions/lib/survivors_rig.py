@@ -17,7 +17,7 @@ class Survivors(Group):
     def __init__(self, **options):
         super().__init__([1] * 5, **options)
         self.found()
-        self.enroll("van")
+        self.van = self.enroll("van")
         need(self.report("van", ["private"], patience=60), "an ack")
 
     def stop_the_survivors(self):

@@ -40,7 +40,10 @@ fn take_endings_of(lost: &Backup, bases: &mut Merged) {
     // A child's id is above its parent's, and it has the last word on its sessions' keys.
     for (base, refill) in family.rev() {
         let ours = State::at(&base.checkpoint);
-        let order = stretch(&theirs, &lost.group).cmp(&stretch(&ours, &base.group));
+        // A child's own log knows of no unsafe recovery from before it began.
+        let (history, recoveries) = stretch(&ours, &base.group);
+        let recoveries = recoveries.max(base.group.layout.unsafe_recoveries.count);
+        let order = stretch(&theirs, &lost.group).cmp(&(history, recoveries));
         if order.is_lt() || order.is_eq() && base.shard == lost.shard {
             let mut restored = super::read(base);
             let mut ended =
