@@ -1,4 +1,4 @@
-"""Bugs 1461 and 1467. An old group runs on without its store, and is restored from that. `inspect --left-behind` must name each kind of
+"""Bugs 1461, 1467 and 1744. An old group runs on without its store, and is restored from that. `inspect --left-behind` must name each kind of
 thing that only the old disks have, and pass the copies of them that were made before.
 
 With --control the store stays in reach, so that nothing is to be named."""
@@ -31,6 +31,7 @@ if not CONTROL:
     os.rename(old.lake, f"{old.root}/elsewhere")
     old.lake = f"{old.root}/elsewhere"
 
+old.must("placement", "--zone=a=s1,s2", "--zone=b=s3,s4", "--zone=c=s5")
 answer("answered"), ask("asked")
 # These take effect, and then wait for the store.
 for command in ("erase", "erased", "--yes"), ("revoke", "stolen"), ("credential", "revoke", "leaver"):
@@ -54,7 +55,9 @@ due = {
     "asked: a command",
     "erased: an erasure",
     "stolen: a revocation",
-    "the group: the revocation of leaver.reader.wrenfield",
+    "the group: "
+    + ", ".join(f"site s{it} or its zone" for it in range(1, 6))
+    + " and the revocation of leaver.reader.wrenfield",
 }
 wrong = named if CONTROL else named ^ due
 verdict(

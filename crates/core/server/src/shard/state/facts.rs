@@ -4,7 +4,7 @@
 
 use std::fmt::Debug;
 
-use directory::{Credential, CredentialList, Erasure, Identity, Statements};
+use directory::{Credential, CredentialList, Erasure, Identity, Layout, Site, Statements};
 use serde::{Deserialize, Serialize};
 use types::mail::{self, Progress};
 use wire::SessionId;
@@ -227,6 +227,7 @@ fn of_mailbox(id: SessionId, all: &Mailboxes, facts: &mut Vec<Fact>) {
 pub fn of_group(record: &GroupRecord, credentials: &CredentialList) -> Vec<Fact> {
     let GroupRecord {
         version,
+        layout,
         signed,
         blocked_names,
         quota,
@@ -237,7 +238,6 @@ pub fn of_group(record: &GroupRecord, credentials: &CredentialList) -> Vec<Fact>
         id: _,
         root: _,
         successor: _,
-        layout: _,
         schedule: _,
         key: _,
         flush_bytes: _,
@@ -257,6 +257,20 @@ pub fn of_group(record: &GroupRecord, credentials: &CredentialList) -> Vec<Fact>
         restoration: _,
         mandate: _,
     } = signed;
+    let Layout {
+        sites,
+        spread,
+        gathers,
+        // The new group has other servers, and places its own shards.
+        members: _,
+        removed: _,
+        unsafe_recoveries: _,
+        control: _,
+        shards: _,
+        founding_prefixes: _,
+        last_serials: _,
+        reservations: _,
+    } = &**layout;
     let setting = |name, value: &dyn Debug| {
         Fact::new(
             None,
@@ -267,10 +281,22 @@ pub fn of_group(record: &GroupRecord, credentials: &CredentialList) -> Vec<Fact>
     };
     let mut facts = vec![
         setting("quota", quota),
+        setting("placement", &(spread, gathers)),
         setting("autosplit", autosplit),
         setting("redundancy", &redundancy.scheme),
         Fact::new(None, "root", count(rollovers.len() as u64), "a new root"),
     ];
+    for site in sites.values() {
+        // Those never change.
+        let Site {
+            name,
+            zone,
+            location: _,
+            region: _,
+        } = site;
+        let what = format!("site {} or its zone", name.escape_debug());
+        facts.push(Fact::new(None, ("site", name), (*version, zone), what));
+    }
     for name in blocked_names.iter() {
         facts.push(Fact::new(
             None,
