@@ -70,7 +70,7 @@ fn is_wide_text(line: &[u8]) -> bool {
     let zeros = line.split(|&it| it != 0);
     let paddings = zeros.filter(|it| (1..4).contains(&it.len())).count();
     let is_a_line_end = matches!(line, [0, b'\r' | b'\n'] | [0, 0, 0, b'\r' | b'\n']);
-    paddings > 2 || is_a_line_end || line.iter().any(|it| matches!(it, 0xfe | 0xff))
+    paddings > 1 || is_a_line_end || line.iter().any(|it| matches!(it, 0xfe | 0xff))
 }
 
 fn cells(line: &str) -> impl Iterator<Item = &str> {
@@ -119,6 +119,7 @@ mod tests {
             "van,0",
             "\u{feff}van,0",
             "\nvan,0",
+            " \nvan,0",
             "\r\nvan,0",
             "\u{feff}\nvan,0",
         ] {
