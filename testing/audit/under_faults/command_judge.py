@@ -261,6 +261,9 @@ class CommandJudge:
         if reason == "expired":
             return self.has_cause(command, "expired", e)
         if reason == "too_old":
+            was_finished = any(it["t1"] < e["t1"] for it in command.of["finished"])
+            if was_finished and self.may_have_lost_its_letter(command, e):
+                return True
             is_replaced = any(it["v"] == v and it["state"] == "replaced" for it in e["told"])
             was_barred = any(command.was_called(verb, e["t1"]) for verb in ("cancel", "abandon"))
             return (

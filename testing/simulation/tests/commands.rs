@@ -1026,9 +1026,9 @@ fn follow(world: &mut World, after: u64, only_from: Option<&str>) -> mail::Answe
     world.call_mailboxes(mail::Request::Follow { cursor, only_from })
 }
 
-/// Bug 1442.
+/// Bugs 1442, 1762 and 1765.
 #[test]
-fn the_result_of_a_command_that_a_restore_lost_is_kept_and_a_repeat_claims_it() {
+fn the_result_of_a_command_that_a_restore_lost_is_kept_and_given_to_no_sender() {
     for by_a_restore in [true, false] {
         let (mut world, first) = lose_a_command(40, by_a_restore);
         let results_fed = |world: &mut World| {
@@ -1043,8 +1043,15 @@ fn the_result_of_a_command_that_a_restore_lost_is_kept_and_a_repeat_claims_it() 
         finish_what_is_open(&mut world);
         assert_eq!(results_fed(&mut world), [1, 0, 0]);
 
-        repeat(&mut world, &first);
-        assert_eq!(results_fed(&mut world), [1, 1, 0]);
+        let again = sign_again(&mut world, &first);
+        let outcome = &world
+            .call_mailboxes(mail::Request::Send(again.into()))
+            .outcomes[0];
+        assert_eq!(
+            (outcome.refused, outcome.commands.len()),
+            (Some(Refused::TooOld), 0)
+        );
+        assert_eq!(results_fed(&mut world), [1, 0, 0]);
         assert_eq!(states(&mut world, 0), [State::Done]);
     }
 }
@@ -1072,4 +1079,33 @@ fn the_feeds_mark_rises_for_any_unread_result_that_is_forgotten_and_for_no_other
     let after = marks(&mut world);
     assert!(after[0] > before[0]);
     assert_eq!(after[1], before[1]);
+}
+
+#[test]
+#[should_panic(expected = "it has the lost command's result")]
+fn known_issue_1762_another_command_that_waits_under_a_lost_ones_id_does_not_get_its_result() {
+    let (mut world, first) = lose_a_command(45, true);
+    let mut other = world.sign_command([0], "", b"lock", HOUR);
+    other.heading.id = first.heading.id;
+    submit(&mut world, &other);
+    finish_what_is_open(&mut world);
+
+    let found = world.act_on(0, Action::Look, None).commands;
+    let mut its = found.iter().filter(|it| it.heading == other.heading);
+    assert!(
+        its.all(|it| it.progress.result.is_none()),
+        "it has the lost command's result"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the newer value was replaced")]
+fn known_issue_1763_the_repeat_of_a_setting_that_a_restore_lost_replaces_no_newer_value() {
+    let (mut world, first) = lose_a_command(46, true);
+    send(&mut world, 0, "door", b"lock");
+    repeat(&mut world, &first);
+    assert!(
+        states(&mut world, 0)[0].is_pending(),
+        "the newer value was replaced"
+    );
 }

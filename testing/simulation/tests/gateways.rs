@@ -154,3 +154,12 @@ fn a_gateways_last_part_and_writer_are_known_after_a_split_and_a_restore() {
     van.writer = 2;
     assert_eq!(van.send(DEPOT, Some(start), 2), PartOutcome::Saved(end, 0));
 }
+
+/// Bug 1761.
+#[test]
+fn a_first_part_that_never_came_is_not_taken_for_anothers_equal_report() {
+    let mut van = Van::new(3);
+    van.lend(1);
+    van.ask(DEPOT);
+    assert_eq!(van.save(DEPOT, Position::default(), 1).next, 2);
+}

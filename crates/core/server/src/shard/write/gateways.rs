@@ -86,6 +86,16 @@ impl Leader {
         } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id) {
             return PartOutcome::NOT_NOW;
         }
+        // None of the reports that a gateway finds at its first call is its own, whatever it has sent that never came.
+        if last_writer == 0 && session.position.next > 0 && self.ledger.version >= GroupVersion::V3
+        {
+            stop = Some(Stop {
+                at: Position::default(),
+                time: session.heard_from(),
+                writer: 0,
+                resumed: 0,
+            });
+        }
         if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
             stop.resumed = session.position.next;
             self.change_mail(Change::Stops(Stops::one(id, part.key, *stop)), view);

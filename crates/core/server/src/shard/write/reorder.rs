@@ -191,6 +191,16 @@ mod tests {
     /// Bug 1603.
     #[test]
     fn a_kept_packets_reports_age_while_it_waits() {
+        assert_eq!(age_added_by(Duration::from_secs(2)).as_secs(), 2);
+    }
+
+    #[test]
+    #[should_panic = "dated late"]
+    fn known_issue_1603_so_they_do_by_part_of_a_second() {
+        assert!(age_added_by(9 * HOLD) >= 8 * HOLD, "dated late");
+    }
+
+    fn age_added_by(wait: Duration) -> Duration {
         let (making, mut run) = (
             Making {
                 age_s: 5,
@@ -217,8 +227,8 @@ mod tests {
         reorder.hold(requester, 0, packet, 0, second);
         reorder.take_overdue(second + HOLD).unwrap();
 
-        let kept = reorder.take_kept(packet.session, 1, 3 * second).unwrap();
+        let kept = reorder.take_kept(packet.session, 1, second + wait).unwrap();
 
-        assert_eq!(kept.packet().reports.next_made().unwrap().0.age_s, 7);
+        (kept.packet().reports.next_made().unwrap().0.age_s - making.age_s) * second
     }
 }

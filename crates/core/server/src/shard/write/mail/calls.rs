@@ -30,10 +30,9 @@ struct Wanted<'a> {
 }
 
 impl Wanted<'_> {
-    fn includes(self, batch @ Batch { heading, .. }: &Batch) -> bool {
-        let is_the_callers = self.only_from.is_none_or(|it| it == heading.sender.name)
-            || self.id.is_some() && batch.has_no_sender();
-        self.id.is_none_or(|it| it == heading.id) && is_the_callers
+    fn includes(self, Batch { heading, .. }: &Batch) -> bool {
+        self.id.is_none_or(|it| it == heading.id)
+            && self.only_from.is_none_or(|it| it == heading.sender.name)
     }
 }
 
@@ -117,12 +116,7 @@ impl Leader {
                 continue;
             }
             let refused = match self.admit_letter(session, sending, view) {
-                Ok(Admission::Repeat) => {
-                    if for_all.is_none() {
-                        self.claim_result(session, heading, view);
-                    }
-                    None
-                }
+                Ok(Admission::Repeat) => None,
                 Err(refused) => Some(refused),
                 Ok(Admission::New) if for_all.is_some() => for_all,
                 Ok(Admission::New) if bytes > MAX_BYTES => Some(Refused::NoRoom),
@@ -192,9 +186,12 @@ impl Leader {
         let may_have_had_it =
             |it: &Mailbox| issued <= it.forgotten.0 || it.has_spent(heading, view.date);
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
+            // Nothing shows whose command that result is of, or what it said.
+            if it.has_no_sender() {
+                return Err(Refused::TooOld);
+            }
             let is_same = it.heading.fingerprint == heading.fingerprint
-                && it.heading.sender.name == heading.sender.name
-                || it.has_no_sender();
+                && it.heading.sender.name == heading.sender.name;
             is_same.then_some(Admission::Repeat).ok_or(Refused::IdTaken)
         } else if !session.is_a_vehicles() {
             Err(Refused::UnknownVehicle)

@@ -87,20 +87,6 @@ impl Leader {
         true
     }
 
-    /// If the mailbox has this command's result and no more, the repeat shows whose that is.
-    pub(super) fn claim_result(
-        &mut self,
-        session: SessionId,
-        heading: &Heading,
-        view: &LeaderView<'_>,
-    ) {
-        let found = (self.mail.boxes.letters(session))
-            .find(|(_, it)| it.heading.id == heading.id && it.has_no_sender());
-        if let Some(result) = found.map(|it| it.0.progress.result.clone()) {
-            self.add_done_letter(session, heading.clone(), result, view);
-        }
-    }
-
     /// It takes the place of any with its id. These changes go in one entry, and need no new group version.
     pub(super) fn add_done_letter(
         &mut self,
