@@ -42,7 +42,7 @@ pub use credentials::read_credential_list;
 pub use delegate::Delegate;
 pub use enroller::Enroller;
 pub use error::{Error, PlanError};
-pub use ledger::{read_key_replacements, read_ledger};
+pub use ledger::{read_every_key, read_key_replacements, read_ledger};
 pub use moves::UnnotedMoves;
 pub use new_key::{NewKey, PendingKey};
 pub use paths::Paths;

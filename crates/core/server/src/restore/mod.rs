@@ -25,7 +25,7 @@ use wire::{Prefix, SessionId, ShardId};
 
 pub use self::{
     line::Line,
-    other_histories::{PartToRead, keep_the_present_history},
+    other_histories::{PartToRead, keep_the_present_history, sessions_to_revoke},
     records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},
     replay::Replayed,
@@ -37,6 +37,7 @@ use crate::{
     Backup, Checkpoint,
     shard::state::{
         Stage,
+        foreign_erasure::ForeignErasure,
         mail_erasure::MailBound,
         restore::{Erased, Restored},
     },
@@ -169,7 +170,14 @@ pub fn restore(
     layout.founding_prefixes = founding_prefixes;
     let mut restored = BTreeMap::new();
     let erased = erased_in(backups());
+    // Each shard has already taken those into its mail, by their dates.
+    let manifests = backups().filter_map(Backup::manifest);
+    let mut foreign = Vec::from_iter(manifests.flat_map(|it| it.erasures.all().to_vec()));
+    foreign.retain(|it| it.asked == ForeignErasure::as_asked(it.below));
     for (id, (mut node, bucket, parent)) in nodes {
+        for it in &foreign {
+            node.erase_only_reports(it.session, it.below);
+        }
         node.erase(&erased);
         node.revoke(revoked.iter().copied());
         // The group is new, so no other log has ever had this number under this id.

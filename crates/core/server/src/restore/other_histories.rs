@@ -7,7 +7,7 @@ use std::{
 
 use directory::{Erasure, Piece, Segment};
 use keys::GroupTime;
-use wire::SessionId;
+use wire::{Fingerprint, SessionId};
 
 use super::{
     Refill,
@@ -49,10 +49,17 @@ fn take_endings_of(lost: &Backup, bases: &mut Merged) {
             let mut ended =
                 restored.take_endings_of(&theirs, &lost.checkpoint, Witness::Lost, None);
             ended.retain(|id| !later_stages.iter().any(|it: &super::Stage| it.has_had(*id)));
-            if !ended.is_empty() || !restored.foreign_erasures.is_empty() {
+            let is_later = !lost.group.layout.shards.contains_key(&base.shard);
+            let (erasures, outnumbered) = (restored.foreign_erasures, restored.outnumbered);
+            if !ended.is_empty() || !erasures.is_empty() || !outnumbered.is_empty() {
                 let refill = refill.get_or_insert_default();
                 refill.ended.extend(ended);
-                refill.foreign_erasures.extend(restored.foreign_erasures);
+                refill.outnumbered.extend(outnumbered);
+                (refill.foreign_erasures).extend(
+                    erasures
+                        .into_iter()
+                        .map(|it| if is_later { it.only_of_mail() } else { it }),
+                );
             }
         }
         later_stages.push(ours.stage);
@@ -65,7 +72,9 @@ fn hand_down_erasures(bases: &mut Merged) {
         let ancestors = bases[&id].0.group.layout.ancestry(id).skip(1);
         let theirs = ancestors.filter_map(|it| bases.get(&it)?.1.as_ref());
         let mut theirs = Vec::from_iter(theirs.flat_map(|it| it.foreign_erasures.clone()));
-        theirs.retain(|it| it.reach == Reach::All);
+        for it in theirs.iter_mut().filter(|it| it.reach != Reach::All) {
+            *it = it.only_of_mail();
+        }
         if let Some((_, refill)) = bases.get_mut(&id).filter(|_| !theirs.is_empty()) {
             refill
                 .get_or_insert_default()
@@ -162,4 +171,30 @@ impl Refill {
         (base.checkpoint, base.tag) = (restored.into_checkpoint(), None);
         Ok(())
     }
+}
+
+/// The sessions that other sources have ended. `made` gives the keys that the authority has made for a session, in order.
+pub fn sessions_to_revoke<'a>(
+    bases: impl Iterator<Item = (&'a Backup, &'a Option<Refill>)> + Clone,
+    made: impl Fn(SessionId) -> Vec<Fingerprint>,
+) -> BTreeSet<SessionId> {
+    let refills = bases.clone().flat_map(|it| it.1);
+    let mut outnumbered = Vec::from_iter(refills.clone().flat_map(|it| it.outnumbered.clone()));
+    if !outnumbered.is_empty() {
+        // A child comes after its parent, so it has the last word.
+        let keys = bases.flat_map(|it| crate::key_records_at(&it.0.checkpoint));
+        let keys = BTreeMap::from_iter(keys.map(|it| (it.session, (it.public_key, it.key_serial))));
+        outnumbered.retain(|lost| {
+            let (key, count) = keys.get(&lost.session).copied().unwrap_or_default();
+            let made = made(lost.session);
+            let is_later = key != lost.public_key
+                && made.last() == key.as_ref()
+                && lost.public_key.is_some_and(|it| made.contains(&it));
+            count < lost.key_serial && !is_later
+        });
+    }
+    let ended = refills.flat_map(|it| it.ended.iter().copied());
+    ended
+        .chain(outnumbered.iter().map(|it| it.session))
+        .collect()
 }

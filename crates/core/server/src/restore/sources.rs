@@ -243,6 +243,7 @@ fn merge_one(
         restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
     }
     let erased = std::mem::take(&mut restored.erasures_taken);
+    let outnumbered = std::mem::take(&mut restored.outnumbered);
     let foreign_erasures = std::mem::take(&mut restored.foreign_erasures);
     (base.checkpoint, base.tag) = (restored.into_checkpoint(), None);
     for replica in replicas {
@@ -260,6 +261,7 @@ fn merge_one(
             partings,
             erased,
             foreign_erasures,
+            outnumbered,
             forks,
             holdings,
             ended,

@@ -35,6 +35,22 @@ pub fn read<T: Note>(store: &Store, group: u64, roots: &Roots) -> Result<Option<
     Ok(read_signed(store, group, &signers)?.map(|it| it.value))
 }
 
+/// If the group has been bootstrapped. Its copy of the folder may have missed our rolls, so any root can vouch for a key
+/// of its own.
+pub fn first_key_of(
+    store: &Store,
+    group: u64,
+    roots: &Roots,
+) -> Result<Option<wire::KeyId>, Error> {
+    let signers = Vec::from_iter(roots.so_far().map(|it| it.1).chain([roots.successor()]));
+    let is_its_own = |it: &Signed<Bootstrapped>| {
+        (signers.iter().skip(it.value.key.root_number().into())).any(|root| it.is_from(group, root))
+    };
+    Ok(read_signed(store, group, &signers)?
+        .filter(is_its_own)
+        .map(|it| it.value.key))
+}
+
 pub(crate) fn read_signed<T: Note>(
     store: &Store,
     group: u64,

@@ -41,7 +41,16 @@ pub(crate) struct Ledger {
 
 /// All that a ledger, or a copy of one, lists. A session whose key was replaced has the last one.
 pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
-    let (mut entries, mut seen) = (Vec::new(), HashSet::new());
+    let (mut entries, mut seen) = (read_every_key(path)?, HashSet::new());
+    entries.reverse();
+    entries.retain(|entry| seen.insert(entry.session));
+    entries.reverse();
+    Ok(entries)
+}
+
+/// Likewise with the keys that were replaced, oldest first.
+pub fn read_every_key(path: &Path) -> Result<Vec<Registration>, Error> {
+    let mut entries = Vec::new();
     lines::scan(&open_to_read(path)?, path, |line| {
         entries.push(Registration {
             name: line.name.into(),
@@ -49,9 +58,6 @@ pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
             public_key: line.public_key,
         });
     })?;
-    entries.reverse();
-    entries.retain(|entry| seen.insert(entry.session));
-    entries.reverse();
     Ok(entries)
 }
 

@@ -89,7 +89,12 @@ mod tests {
         let mut restored = Restored::from_backup(&given(base), Default::default());
         let other = given(other);
         let ended = restored.take_endings_of(&State::at(&other), &other, witness, None);
-        restored.revoke(ended.into_iter());
+        let outnumbered = restored
+            .outnumbered
+            .clone()
+            .into_iter()
+            .map(|it| it.session);
+        restored.revoke(ended.into_iter().chain(outnumbered));
         let checkpoint = restored.into_checkpoint();
         key_records_at(&checkpoint)
             .find(|it| !it.revoked)?

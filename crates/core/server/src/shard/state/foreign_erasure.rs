@@ -1,7 +1,7 @@
 //! An erasure that another history of a shard made. Since they parted, the two have given the same numbers to different
 //! reports, so it goes by its date.
 
-use directory::Erasure;
+use directory::{Asked, Erasure};
 use keys::{GroupTime, WallTime};
 
 use super::{State, mail_erasure::MailBound};
@@ -13,6 +13,8 @@ pub(crate) struct ForeignErasure {
     pub before: WallTime,
     /// Nor anything from here on, whatever that history's clocks said, since it had been given up by then.
     pub lost_at: GroupTime,
+    /// All before this position came first, whatever our clocks said then.
+    pub shared_until: GroupTime,
     pub reach: Reach,
 }
 
@@ -37,16 +39,18 @@ impl ForeignErasure {
             erasure,
             before: WallTime(date.0.saturating_add(1)),
             lost_at: GroupTime(u64::MAX),
+            shared_until: erasure.at,
             reach,
         })
     }
 
-    /// `parted_at` is given if `ours` may have gone on first. `count` is of a session's reports in `theirs`.
+    /// It `may_be_later` if `ours` may have gone on first. `count` is of a session's reports in `theirs`.
     pub fn all_of(
         theirs: &State,
         count: impl Fn(wire::SessionId) -> u64,
         ours: &State,
         parted_at: Option<GroupTime>,
+        may_be_later: bool,
     ) -> Vec<Self> {
         let is_later = ours.ledger.unsafe_recoveries() > theirs.ledger.unsafe_recoveries();
         let mut cuts = ours.manifest.cuts.iter().filter(|_| is_later);
@@ -58,7 +62,7 @@ impl ForeignErasure {
             } else {
                 it.at
             };
-            let reach = match parted_at.filter(|parted| *parted <= it.at) {
+            let reach = match parted_at.filter(|parted| may_be_later && *parted <= it.at) {
                 None => Reach::OnlyItsNumbers,
                 Some(_) if it.below >= count(it.session) || it.asked.all_before > GroupTime(0) => {
                     Reach::All
@@ -67,7 +71,12 @@ impl ForeignErasure {
             };
             let new = Self::new(it, theirs.calendar.date_of(at), reach, ours)?;
             let lost_at = cut.map_or(new.lost_at, |it| it.at);
-            Some(Self { lost_at, ..new })
+            let shared_until = parted_at.or(cut.map(|it| it.end)).unwrap_or_default();
+            Some(Self {
+                lost_at,
+                shared_until,
+                ..new
+            })
         };
         theirs
             .manifest
@@ -80,17 +89,26 @@ impl ForeignErasure {
 
     /// The position in `ours` from which it means nothing.
     pub fn ends_at(&self, ours: &State) -> GroupTime {
-        let earliest = match self.reach {
-            Reach::AllIfWholeAt(parted) => parted,
-            _ => GroupTime(0),
-        };
-        (ours.calendar.first_dated(self.before, earliest)).min(self.lost_at)
+        (ours.calendar.first_dated(self.before, self.shared_until)).min(self.lost_at)
     }
 
-    pub fn mail(&self, has_erased_reports: bool) -> MailBound {
-        match has_erased_reports || self.reach == Reach::All {
-            true => MailBound::before(self.before),
-            false => MailBound::before(self.before.min(self.erasure.mail_before)),
+    /// For a child that began after that history was left, whose parent answers for the reports.
+    pub fn only_of_mail(self) -> Self {
+        let lost_at = GroupTime(0);
+        Self { lost_at, ..self }
+    }
+
+    pub fn mail(&self) -> MailBound {
+        let asked =
+            Some(self.erasure.mail_before).filter(|it| it.0 > 1 && self.reach != Reach::All);
+        MailBound::before(asked.map_or(self.before, |it| it.min(self.before)))
+    }
+
+    /// How one is recorded once it has been put into our numbers. It was asked for at no position of ours.
+    pub fn as_asked(below: u64) -> Asked {
+        Asked {
+            below,
+            ..Asked::default()
         }
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct Restored {
     pub erasures_taken: Vec<Erased>,
     /// These are yet to be [taken](Self::erase_as), since only its reports can tell how far each goes.
     pub foreign_erasures: Vec<ForeignErasure>,
+    /// As in [`Refill::outnumbered`](crate::restore::Refill::outnumbered).
+    pub outnumbered: Vec<KeyRecord>,
     /// For a child that is made from a closed parent: a position that is no later than the split.
     split_at: Option<GroupTime>,
 }
@@ -73,6 +75,7 @@ impl Restored {
             newly_lost: Vec::new(),
             erasures_taken: Vec::new(),
             foreign_erasures: Vec::new(),
+            outnumbered: Vec::new(),
             split_at: None,
             last: Milestone::default(),
         }
@@ -85,6 +88,7 @@ impl Restored {
             newly_lost: Vec::new(),
             erasures_taken: Vec::new(),
             foreign_erasures: Vec::new(),
+            outnumbered: Vec::new(),
             split_at: None,
             last,
         }
@@ -131,6 +135,7 @@ impl Restored {
             newly_lost: Vec::new(),
             erasures_taken: Vec::new(),
             foreign_erasures: Vec::new(),
+            outnumbered: Vec::new(),
             // A parent's time goes on after it has closed, and nothing records when that was.
             split_at: (self.state.stage.children())
                 .map(|_| self.state.reports_end().min(self.state.time))
@@ -189,13 +194,17 @@ impl Restored {
     /// `below` is in its own numbers.
     pub fn erase_as(&mut self, foreign: &ForeignErasure, below: u64) {
         let session = foreign.erasure.session;
-        let is_new = below > self.state.manifest.erasures.below(session);
-        if is_new {
-            self.state
-                .erase(session, below, Default::default(), WallTime(0));
+        self.erase_only_reports(session, below);
+        self.state.erase_mail(session, foreign.mail());
+    }
+
+    pub fn erase_only_reports(&mut self, session: SessionId, below: u64) {
+        let row = self.checkpoint.sessions.get(session);
+        let below = below.min(row.map_or(0, |it| session_snapshot::decode(it).position.next));
+        if below > self.state.manifest.erasures.below(session) {
+            (self.state).erase(session, below, ForeignErasure::as_asked(below), WallTime(0));
             Arc::make_mut(&mut self.state.manifest).begin_purge();
         }
-        self.state.erase_mail(session, foreign.mail(is_new));
     }
 
     /// Those of `sessions` that are its own.
@@ -234,8 +243,13 @@ impl Restored {
         if forked_at.is_some() && witness == Witness::Fork || witness == Witness::Lost {
             let counts = BTreeMap::from_iter(super::positions_at(sessions));
             let count = |id| counts.get(&id).map_or(0, |it| it.next);
-            let parted_at = forked_at.filter(|_| witness == Witness::Fork);
-            let all = ForeignErasure::all_of(other, count, &self.state, parted_at);
+            let all = ForeignErasure::all_of(
+                other,
+                count,
+                &self.state,
+                forked_at,
+                witness == Witness::Fork,
+            );
             (self.foreign_erasures)
                 .extend(all.iter().filter(|it| stage.has_had(it.erasure.session)));
         } else {
@@ -271,7 +285,16 @@ impl Restored {
                     public_key,
                 }));
             }
-            ended.extend(owed.revocation.then_some(session));
+            let given = ours
+                .get(&session)
+                .map_or(0, |it| it.generation.key_replacements());
+            match owed.revocation {
+                true if witness == Witness::Lost && theirs.key_serial > given => {
+                    self.outnumbered.push(theirs)
+                }
+                true => ended.push(session),
+                false => {}
+            }
         }
         self.apply(keys);
         ended

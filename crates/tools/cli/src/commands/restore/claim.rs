@@ -126,7 +126,13 @@ fn check_can_stop(
                 .map(|_| true)
                 .with_context(|| format!("cannot read {url}; run this again"))?,
         };
-        if is_rolling || key.root_number() > our_root {
+        if our_root > key.root_number().saturating_add(1) {
+            bail!(
+                "{url} shows that group {id:016x} has run, and has never heard of this folder's root, whose key therefore \
+                 cannot stop it. Nothing was bootstrapped. To abandon it, stop its servers for good, move group-{id:016x}/ \
+                 out of the store, and run this again"
+            );
+        } else if is_rolling || key.root_number() > our_root {
             bail!(
                 "{url} shows that group {id:016x} has run, and has replaced its root, so this folder's key cannot stop it \
                  from serving. Nothing was bootstrapped. Keep that group, or restore it if it is lost. To abandon it, stop \

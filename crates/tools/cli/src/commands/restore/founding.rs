@@ -84,8 +84,7 @@ pub(super) fn run(
     let added = old.added_roots()?;
     let mut revoked =
         super::revoked::sessions(args, old_dir, &survey, &added, &mut draft.founding)?;
-    let refills = survey.shards.values().filter_map(|it| it.refill.as_ref());
-    revoked.extend(refills.flat_map(|it| &it.ended));
+    revoked.extend(super::revoked::by_other_sources(old_dir, &survey)?);
     let plan_shards = |survey: &Survey, salvage: &_, date, layout: &mut _| {
         let planned = restore::restore(salvage, &added, &revoked, &survey.witnessed, date, layout);
         let mut planned = planned.map_err(|error| match error {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use authority::{Authority, Bootstrap, OldAuthority};
-use directory::{Bootstrapped, Directory, RestoredAs};
+use directory::{Directory, RestoredAs};
 use server::GroupRecord;
 use storage::restore::note;
 use wire::KeyId;
@@ -79,8 +79,8 @@ pub(super) fn check_none_is_elsewhere<'a>(
 fn groups_run_in(root: &OldAuthority, source: &Source) -> anyhow::Result<BTreeMap<u64, KeyId>> {
     let mut groups = BTreeMap::new();
     for id in storage::backups::groups(&source.store).with_context(|| source.url.clone())? {
-        let noted = note::read::<Bootstrapped>(&source.store, id, &root.roots())?;
-        groups.extend(noted.map(|it| (id, it.key)));
+        let noted = note::first_key_of(&source.store, id, &root.roots())?;
+        groups.extend(noted.map(|key| (id, key)));
     }
     let backed_up = groups_of_the_root(root, source)?.into_iter();
     groups.extend(backed_up.map(|it| (it.group.id, it.group.key)));

@@ -14,6 +14,26 @@ use wire::{Prefix, SessionId, ShardId};
 use super::{Restore, survey::Survey};
 use crate::text;
 
+pub(super) fn by_other_sources(
+    old_dir: &Path,
+    survey: &Survey,
+) -> anyhow::Result<BTreeSet<SessionId>> {
+    let bases = survey.shards.values().map(|it| (&it.backup, &it.refill));
+    let outnumbered = (bases.clone().flat_map(|it| it.1)).flat_map(|it| &it.outnumbered);
+    let mut made = BTreeMap::from_iter(outnumbered.map(|it| (it.session, Vec::new())));
+    let ledger = Paths::new(old_dir).ledger();
+    if !made.is_empty() && ledger.exists() {
+        for it in authority::read_every_key(&ledger)? {
+            if let Some(keys) = made.get_mut(&it.session) {
+                keys.push(wire::Fingerprint::of(it.session, it.public_key));
+            }
+        }
+    }
+    Ok(server::restore::sessions_to_revoke(bases, |it| {
+        made[&it].clone()
+    }))
+}
+
 /// The sessions of --revoked. A name that no source knows is blocked in `founding`, as by `revoke --unregistered`.
 pub(super) fn sessions(
     args: &Restore,
