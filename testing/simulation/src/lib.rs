@@ -58,8 +58,8 @@ pub use restores::{ColdCopy, NewGroup};
 pub use splits::SplitStep;
 pub use stores::StoreFault;
 pub use storm::{
-    Tally, Upheaval, flood, storm, storm_of_restores, storms, storms_of_alike_reports,
-    storms_of_restores,
+    Tally, Upheaval, flood, storm, storm_of_booted_restores, storm_of_restores, storms,
+    storms_of_alike_reports, storms_of_restores,
 };
 pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};

@@ -596,6 +596,15 @@ fn every_promise_holds_in_each_history_whatever_the_lost_ones_did() {
     assert!((3..5).map(storm).sum::<u64>() > 0);
 }
 
+#[test]
+fn so_it_does_if_the_old_servers_were_first_booted_on_a_copy() {
+    std::thread::scope(|scope| {
+        for seed in 0..3 {
+            scope.spawn(move || wrenfield_simulation::storm_of_booted_restores(seed));
+        }
+    });
+}
+
 /// `wrenfield-simulation --restores` runs other seeds, with every pair of upheavals.
 #[test]
 fn every_promise_holds_when_two_copies_lie_either_side_of_a_recovery() {

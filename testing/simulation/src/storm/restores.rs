@@ -40,6 +40,15 @@ const KINDS: &[Kind] = &[
 /// # Panics
 /// If a promise is broken, or the group does not heal.
 pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Trace) -> u64 {
+    storm(seed, upheavals, false, trace)
+}
+
+/// Likewise, but before every restore the servers are booted on the second copy.
+pub fn storm_of_booted_restores(seed: u64) -> u64 {
+    storm(seed, [None; 2], true, Trace::default())
+}
+
+fn storm(seed: u64, upheavals: [Option<Upheaval>; 2], must_boot: bool, trace: Trace) -> u64 {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let shape = Shape {
         flush_bytes: 8 << 10,
@@ -54,7 +63,14 @@ pub fn storm_of_restores(seed: u64, upheavals: [Option<Upheaval>; 2], trace: Tra
     let mut kept = Vec::new();
     for upheaval in upheavals {
         let has_slow_copies = seed % 8 >= 5;
-        kept = lose_and_restore(&mut world, &mut rng, upheaval, has_slow_copies, &kept);
+        kept = lose_and_restore(
+            &mut world,
+            &mut rng,
+            upheaval,
+            has_slow_copies,
+            must_boot,
+            &kept,
+        );
     }
     spell_without_a_copy(&mut world, &mut rng);
 
@@ -128,6 +144,7 @@ fn lose_and_restore(
     rng: &mut ChaCha8Rng,
     upheaval: Option<Upheaval>,
     has_slow_copies: bool,
+    must_boot: bool,
     kept: &[Vec<u64>],
 ) -> Vec<Vec<u64>> {
     let vehicles = 0..world.fleet.len();
@@ -152,9 +169,9 @@ fn lose_and_restore(
     if uses_the_first {
         disks.extend(first.disks);
     }
-    if !uses_the_first || rng.random() {
+    if !uses_the_first || rng.random() || must_boot {
         covered = covered.max(second.acked.clone());
-        if rng.random() {
+        if rng.random() || must_boot {
             world.boot_on_the_last_copy(false);
             world.run_until_snapshots_are_noticed();
             disks.extend(world.snapshots());
