@@ -7,11 +7,11 @@ The vehicles warn that they were renumbered, and `register` refuses the second, 
 
 **Cause.** Neither ledger can know of the other, and a certificate has only an id and a key. So the group sees just what it would if one vehicle had been given a new key that it had not been told of.
 
-These were weighed, and none was built.
+Only the first of these was built.
 
 | Option | Why not |
 |---|---|
-| Bind a session to the first key that connects | It does nothing if the other vehicle connects first. After a restore that has lost a vehicle's registration, its replaced tracker could take the session, and `register` could not take it back |
+| [Bind a session to the first key that connects](bug-1576-bind-the-first-key.patch) | The test then passes. But when the other vehicle connected first, the query gave only that one's reports. And by reading, after a restore that has lost a vehicle's registration, its replaced tracker could take the session, and `register` could not take it back |
 | Serve only registered vehicles | Vehicles that are in the field unregistered would stop |
 | Put the whole hash in the certificate | It changes the hello, and so every vehicle's firmware. This is the only whole fix |
 
