@@ -3,7 +3,7 @@
 Two readings of release 0.2.0 (b816d14c) listed 158 possible faults, and ran nothing. Items 1 to 63 are warnings in its guides and messages that stood in for a fix.
 The lettered items are what this journal had left open, accepted or unexplained. The table says what became of each, with items that are the same thing in one row.
 
-**22 items are not yet tried, and 21 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
+**22 items are not yet tried, and 20 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
 
 - *Fixed* and *open* give the bug, whose entry has the evidence. Some fixes take effect only once an upgrade is finalised.
 - *Impossible* means that the fault stays and has no safe fix. That and *no bug* are either *shown*, by a model or a run, or only *argued*.
@@ -23,7 +23,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 7, L8, S3 | Every disk goes back to a snapshot unnoticed, which undoes reports, revocations and erasures | Impossible with no store or no later footprint, argued: a power cut leaves the same ([367](bug-367-undeclared-snapshots-were-not-flagged.md)) |
 | 8, L9, L10 | Two disks are lost and a third goes back, or old copies revive former voters | Impossible with no store, shown by the quorum model (`ThreeMayBeLost`, `AnyCopyMayBeRestored`). Not yet tried: asking the store at each reboot, and a fork that outranks the rightful log |
 | 9 | A former voter and two others lose their disks just after a move | Impossible, argued: three pieces of five are gone |
-| 10 | A server starts without its disk, and hides erased bytes | Fixed from group version 3: [894](bug-894-a-server-without-its-disk-hides-erased-bytes.md). Open before that: [1463](bug-1463-a-change-of-disk-before-finalising-is-missed.md). It still joins on the empty folder |
+| 10 | A server starts without its disk, and hides erased bytes | Fixed from group version 3: [894](bug-894-a-server-without-its-disk-hides-erased-bytes.md). Fixed for a change before that: [1463](bug-1463-a-change-of-disk-before-finalising-is-missed.md). It still joins on the empty folder |
 | 11 | A server that is resumed from a snapshot of its memory counts at once | Impossible from what servers see, argued: to it, and to peers that have not heard from it since the snapshot, it has only been paused. Not yet tried: heeding a hypervisor's signal, which needs virtual machines to test |
 | 12 | `bootstrap` from an old `authority/` founds an empty group with the lost one's id | Fixed: [1570](bug-1570-an-old-authority-founded-wiped-servers.md). Impossible if every server has also rebooted and has a read-only or fresh folder, argued: all is then as before the first bootstrap |
 | 13, L7 | A restore uses a store that was left without a note, or goes behind a later group | Fixed: [885](bug-885-bootstrap-never-saw-an-earlier-rival.md), [886](bug-886-a-store-was-left-without-a-note.md), [1345](bug-1345-a-recovery-ignored-an-unnoted-move.md), [1464](bug-1464-recover-hid-an-unnoted-move.md). Impossible with only an earlier copy of `authority/`, argued: nothing that it reads has changed |
@@ -38,7 +38,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 16, W4 | A done or cancelled command runs when it is sent again under its `--key` | Fixed within a key's limits: [900](bug-900-a-repeat-ran-a-done-command-again.md), [1260](bug-1260-replaced-settings-pushed-out-spent-ids.md). Open beyond them: [901](bug-901-a-cancelled-command-ran-after-its-expiry.md) |
 | 17, W6 | The bridge saves MQTT messages twice after a kill | Impossible at QoS 1, argued: a message has no lasting identity. Not yet tried: QoS 2 |
 | 18 | A gateway's part is saved twice if its answer is lost while the vehicle goes to a tracker and back (also in W6) | Fixed: [1366](bug-1366-a-part-is-repeated-after-a-spell-with-a-tracker.md) |
-| 19, W7 | Firmware saves a report twice after its flash destroys one | Open beside an urgent report: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
+| 19, W7 | Firmware saves a report twice after its flash destroys one | Fixed beside an urgent report: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
 | 20 | A repeat of a failed `send` saves its lines twice | Impossible, argued: new lines that are equal look the same ([848](bug-848-a-repeated-send-saves-lines-twice.md)) |
 | 21, W1 | Reads by date are short if every clock is slow at a restore | Fixed if the store has a later footprint: [650](bug-650-every-clock-is-slow-at-a-restore.md). Otherwise impossible, argued: a right restore at an earlier date looks the same |
 | 22, W2 | `status` says `healthy` after an election, though packets have been refused for 7 s | Fixed: [781](bug-781-status-missed-refusals-across-an-election.md). It was never reproduced, so only a unit test shows that |
@@ -69,7 +69,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 37, O9 | `restore` holds every disk's log in memory, and passes a region's reports through its machine | No bug, argued: it breaks no promise, and one that runs out of memory can be run again on a larger machine (P144). Its memory was not measured |
 | 38 | One vehicle over its quota, or one shard down, holds up a whole bridge | No bug, argued: the guide gives the stall, and its settings for the broker lose nothing |
 | 39 | `unsafe-recover` leaves a shard waiting for a server that was joining it | No bug, shown by `so_it_may_amid_moves`: it refuses, with advice that works. That gives up the joiner's copy |
-| 40 | `recover` and `unsafe-recover` must sometimes be repeated | No bug for an old folder, shown by `old_folder_missed_fresh_rekeys.py`: it needs no further rekey. No bug for an heir whose disk is lost, argued: that is a new loss, which needs the root key's word. Not yet tried: a child that `recover` leaves waiting |
+| 40 | `recover` and `unsafe-recover` must sometimes be repeated | No bug for an old folder, shown by `old_folder_missed_fresh_rekeys.py`: it needs no further rekey. No bug for an heir whose disk is lost, argued: that is a new loss, which needs the root key's word. A child that `recover` leaves waiting is disclaimed, argued: it takes a thief's false split, and a repeat replaces it |
 | 41 | A shard that lost all five disks takes no vehicle, and fails lists and look-ups | Fixed for lists that leave it out: [812](bug-812-a-given-up-shard-failed-every-list.md). The rest is impossible, argued: only those disks knew what followed the backup |
 | 42 | A server withdraws its route in favour of a peer whose BGP session is down | Fixed: [1575](bug-1575-a-server-withdrew-for-a-peer-with-no-session.md) |
 | 43 | Acks stop after a day without the control group | No bug, argued: P34 gives that limit, and vehicles keep their reports |
