@@ -1,5 +1,6 @@
 """An enroller enrols a vehicle, and the root key gives it a new one. `register` from the enroller's list must still be
-safe to repeat, and must leave the new key in force. A name that really was enrolled twice must still fail it."""
+safe to repeat, and must leave the new key in force. A name that really was enrolled twice must still fail it, and so must
+a list with a new key that the group has lost."""
 
 import shutil
 
@@ -14,6 +15,11 @@ group.must("enroll", "van", "--replace")
 if is_refused(done := group.run("register", *factory), "enrolled twice"):
     verdict(True, "`register` fails, and says that the van's name was enrolled twice")
 assert "new keys" in done.stderr and group.send("van", ["a"], via=1, patience=90)
+
+name, session, *_ = open(f"{group.dir}/authority/vehicles.csv").readlines()[-1].split(",")
+open(later := f"{group.root}/later.csv", "w").write(f"{name},{session},{'09' * 32},2\n")
+if not is_refused(group.run("register", later), "another key"):
+    verdict(True, "`register` takes a key that the group has lost for an earlier one")
 
 group.must("enroll", "twin")
 group.dir = copy

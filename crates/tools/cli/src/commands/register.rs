@@ -1,6 +1,6 @@
 //! `register`: tells the group of vehicles that were enrolled away from it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{Refusal, RegisterQuery, Registration};
@@ -50,7 +50,7 @@ impl Register {
             eprintln!("note: {}", about_a_block(&blocked_before));
         }
         let refused = register_all_that_have_shards(&mut group, vehicles, query)?;
-        let refused = without_the_replaced(&mut group, refused);
+        let refused = without_the_replaced(&mut group, &ledger, refused)?;
         let mut outcome = ensure_none(&refused).with_context(|| {
             format!(
                 "the rest are registered; delete these from {}, unless their site is to be added again",
@@ -71,13 +71,23 @@ impl Register {
 }
 
 /// A list knows nothing of keys that were replaced from another folder, or by a workshop.
-fn without_the_replaced(group: &mut Group, mut refused: Vec<Refused>) -> Vec<Refused> {
+/// But if it has counted as many as the group, it may be the group that has lost one.
+fn without_the_replaced(
+    group: &mut Group,
+    ledger: &Path,
+    mut refused: Vec<Refused>,
+) -> anyhow::Result<Vec<Refused>> {
+    if refused.is_empty() {
+        return Ok(refused);
+    }
+    let listed = authority::read_key_replacements(ledger)?;
     let replaced = refused.extract_if(.., |(it, why)| {
+        let is_later = |seen: api::Summary| {
+            seen.name.is_some_and(|name| name.as_str() == it.name)
+                && (listed.get(&it.session)).is_some_and(|count| *count < seen.key_replacements)
+        };
         matches!(why, Refusal::SessionTaken(_))
-            && matches!(
-                group.summary_if_known(it.session),
-                Ok(Some(api::Summary { key_replacements: 1.., name: Some(name), .. })) if name.as_str() == it.name
-            )
+            && (group.summary_if_known(it.session)).is_ok_and(|it| it.is_some_and(is_later))
     });
     let replaced = Vec::from_iter(replaced.map(|(it, _)| it.name));
     if !replaced.is_empty() {
@@ -86,7 +96,7 @@ fn without_the_replaced(group: &mut Group, mut refused: Vec<Refused>) -> Vec<Ref
             text::list(&replaced)
         );
     }
-    refused
+    Ok(refused)
 }
 
 fn about_a_block(names: &[String]) -> String {
