@@ -19,16 +19,18 @@ use super::{
 pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure> {
     let directory = caller.directory()?;
     let (layout, shard) = (&directory.layout, page.next.shard);
-    let may_have_closed = page.flagged.as_ref().is_some_and(|it| it.alarms == 0);
-    if layout.phase(shard) != Some(Phase::Closed) && !may_have_closed {
-        if caller.holder.scope.is_partial()
-            && let Some(mut flagged) = page.flagged.take()
-        {
-            let listed = alarms_of(shard, caller).await?.flagged;
-            flagged.alarms = flagged.alarms.max(listed.map_or(0, |it| it.alarms));
-            page.flagged = flagged.if_any();
+    if layout.phase(shard) != Some(Phase::Closed) {
+        // Flags with no alarms may be of a shard whose split the directory has yet to show.
+        let is_partial = caller.holder.scope.is_partial();
+        let Some(mut flagged) = page.flagged.take_if(|it| is_partial || it.alarms == 0) else {
+            return Ok(());
+        };
+        let probe = alarms_of(shard, caller).await?;
+        flagged.alarms = flagged.alarms.max(probe.flagged.map_or(0, |it| it.alarms));
+        page.flagged = flagged.if_any();
+        if probe.children.is_none() {
+            return Ok(());
         }
-        return Ok(());
     }
     let sessions = BTreeSet::from_iter(page.reports.iter().map(|it| it.session));
     let heirs = BTreeSet::from_iter(sessions.iter().filter_map(|it| layout.shard_of(*it)));
