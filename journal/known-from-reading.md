@@ -3,7 +3,7 @@
 Two readings of release 0.2.0 (b816d14c) listed 158 possible faults, and ran nothing. Items 1 to 63 are warnings in its guides and messages that stood in for a fix.
 The lettered items are what this journal had left open, accepted or unexplained. The table says what became of each, with items that are the same thing in one row.
 
-**22 items are not yet tried, and 20 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
+**19 items are not yet tried, and 20 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
 
 - *Fixed* and *open* give the bug, whose entry has the evidence. Some fixes take effect only once an upgrade is finalised.
 - *Impossible* means that the fault stays and has no safe fix. That and *no bug* are either *shown*, by a model or a run, or only *argued*.
@@ -61,7 +61,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 30, H6 | After reboots, a shard waits for a voter that died with the power | Impossible unless it was marked away, shown by the same model. Not yet tried: two absent voters, or a hung disk |
 | 31, H2 | After a squeeze on narrow uplinks, control leaders are ejected in turn | Open: [107](bug-107-three-overloads-outlast-their-causes.md) |
 | 32, H1 | Acks collapse on links with a short buffer | Open: [681](bug-681-stripes-overflow-a-very-short-buffer.md) |
-| 33, H3 | Large reads hold up fresh reports on narrow links | Open: [590](bug-590-fresh-reports-wait-in-some-floods.md) |
+| 33, H3 | Large reads hold up fresh reports on narrow links | Fixed but for a link that narrows amid heavy reading, which is open: [590](bug-590-fresh-reports-wait-in-some-floods.md) |
 | H4 | Syncs that vary slow a backlog down (also in 33) | Open: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
 | 34 | One storm in 1,000 fails, and two seeds were never traced | Fixed for seed 605559: [940](bug-940-no-ack-for-9-s-after-a-storm.md). Seed 604945 is [590](bug-590-fresh-reports-wait-in-some-floods.md), shown at b816d14c: with reads stopped during its flood the worst wait is 0.2 s, and with reads but no backlog it is still 2.9 s |
 | 35 | A radio with a round trip over 10 s is never acknowledged | Fixed for reports. Open for commands, renumbering and some urgent reports: [847](bug-847-a-slow-radio-was-never-acknowledged.md) |
@@ -75,17 +75,17 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 43 | Acks stop after a day without the control group | No bug, argued: P34 gives that limit, and vehicles keep their reports |
 | 44 | Queries of the archive time out once a low disk has dropped its cache | No bug, argued: a search keeps its findings from one try to the next (`reads/findings.rs`), so a query that is repeated ends. It only costs time |
 | H8, H9 | With syncs of over a second, waits reach 5 s, or 40 s after four restarts | No bug, argued: it breaks no promise, and only costs time. P303 and the limits give those waits |
-| H10 | No ack for 7 to 11 s if a server stops while two followers lag on lossy links | Not yet tried. It may break P210 |
-| H11 | Acks stop when all shards flush together on too few cores | Not yet tried. It may break P182 |
+| H10 | No ack for 7 to 11 s if a server stops while two followers lag on lossy links | No bug, argued: the wait is mostly the link's own rate, and nothing is lost |
+| H11 | Acks stop when all shards flush together on too few cores | Not yet tried. It breaks P182, argued |
 | H12 | A split stops its shard's reports for 14 s on a narrow link | No bug, argued: P155 allows one slow ack, and nothing is lost |
-| H13 | Uploads and small answers take no credit, and can fill a link | Not yet tried. It may break P183 and P210 |
+| H13 | Uploads and small answers take no credit, and can fill a link | Not yet tried. It breaks P210, argued, and the harm is unmeasured |
 | H14 | One move that is always invalid holds up all others | Disclaimed, argued: only a thief is known to cause it, and seeds and other changes go on ([710](bug-710-a-third-voter-in-a-site-wedged-the-control-group.md)) |
 | H15 | Two starved voters slow a shard's backlogs, and flap in the routes | Not yet tried. It may break P252 |
 | H16 | Queries are refused after a holder goes dark, or beside heavy reading | No bug, argued: reads may be refused with 503 (P183), and none is answered wrongly. Not yet tried: whether the first 5 to 7 s break P80 |
 | H17 | Packet loss between sites puts sound servers out of the routes | Not yet tried. It may break P274 |
 | H18 | A poor radio passes for a crowd, so retries wait up to 8 s | No bug, argued: it breaks no promise, and only costs time. P346 allows those retries |
 | H19 | 0.1.0's firmware saves no backlog if every third packet is lost | Fixed in later firmware: [388](bug-388-a-pattern-of-losses-stopped-a-backlog.md). Not yet tried: a way for servers to help 0.1.0's |
-| H20 | A busy shard's flushes make a server refuse a quiet shard's backlogs | Not yet tried. It may break P295 |
+| H20 | A busy shard's flushes make a server refuse a quiet shard's backlogs | Open, and breaks P182. It was met in simulation, and has no test of its own |
 | H21 | A lost history's disk stops a group that 0.1.0 restored in place by a wrong clock | Not yet tried |
 | | **Leaks, thieves and erasures** | |
 | 45, S1, S2 | Erased bytes outlast a purge in a repair's file or a damaged log | Fixed: [792](bug-792-a-late-repair-outlasts-a-purge.md), [794](bug-794-a-former-holder-keeps-a-damaged-log.md) |
@@ -131,16 +131,16 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | | **Failures that were never explained** | |
 | U1 | Three slices of a run were told that a range of nonces was granted twice | No bug in the servers, shown: [the judge raises that alarm on a sound slice](nonces-in-one-slice.md). The first run's records are gone |
 | U2 | A restore's case lost its last report once in 17 runs | Not yet tried |
-| U3 | A backlog stayed at its floor for 34 s | Not yet tried. It may break P182 |
-| U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | Not yet tried. It may break P210 |
-| U5 | One slow disk began a minute of stalled leaders | Not yet tried. It may break P182 |
+| U3 | A backlog stayed at its floor for 34 s | Not yet tried. It breaks P182, argued |
+| U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | Not yet tried. The second breaks P210, argued |
+| U5 | One slow disk began a minute of stalled leaders | Not yet tried. It breaks P182, argued |
 | U6 | A rolling upgrade's worst second was 2.4 s | Not yet tried. It may break P180 |
-| U8 | A round of 1 kB reports went from under 4 s to 7.5 s | No bug, argued: it breaks no promise, and only costs time. Its cause is unknown, and it still happens in one round of 11 |
-| U9 | `autosplit` failed to split in several audits | Not yet tried. It may break P157. The audit's earlier workload failed again in 2 runs of 2, with a load just at the rule's threshold |
+| U8 | A round of 1 kB reports went from under 4 s to 7.5 s | Open: [1560](bug-1560-tiny-flushes-slow-a-round-of-long-reports.md) |
+| U9 | `autosplit` failed to split in several audits | Open: [1561](bug-1561-an-even-load-may-split-nothing.md) |
 | U10 | Killing a third voter amid a move stopped the control group | No bug, argued: amid a move, both sets of voters need a quorum |
 | U11 | Surges keep their bounds only on the seeds that a threshold was tuned on | Open: [1282](bug-1282-some-surges-clear-late.md) |
 | U12 | A server that had been paused was judged slow for 13 to 47 s | Not yet tried. It may break P274 |
 | U13 | A vehicle waited 23 s with two servers dead, and an urgent report 4.7 s | Not yet tried. It may break P17 and P231 |
 | U14 | A server exited when its open files were cut to 80. Another went on refusing queries | No bug found for the first, shown with 80 and 20 files: it left service and rejoined. Not yet tried: the second |
 | U15 | Copies that begin behind a queue hold a follower back for 30 s | Not yet tried. It only costs time, argued |
-| U16 | Stripes began with no loss, on a machine that was out of cores | Not yet tried. It may break P182, as [681](bug-681-stripes-overflow-a-very-short-buffer.md) does |
+| U16 | Stripes began with no loss, on a machine that was out of cores | Not yet tried. By itself it only costs time, argued |
