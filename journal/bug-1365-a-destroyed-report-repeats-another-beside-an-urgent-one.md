@@ -1,6 +1,6 @@
 # Bug 1365: a destroyed report repeated another, if an urgent one waited
 
-Status: fixed. It was a documented limit.
+Status: open after a reboot, where [bug 1780](bug-1780-a-note-outlived-a-spell-on-the-earlier-release.md) made us undo the fix. It was a documented limit.
 
 No hash can be taken across the hole, so the group's last report could be the urgent one or an ordinary one. Unless the urgent report's stored end said so (bug 840), the vehicle sent both, and one was saved twice.
 

@@ -91,7 +91,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             })) if !self.has_urgent() => {
                 // Once those that it overtook have gone, the clock may have begun again.
                 let end = overtaken.map(|it| held.end.min(next + u64::from(it)));
-                let is_current = made <= self.times.at(now)
+                let goes_by_the_clock = self.times.has_date || end.is_none();
+                let is_current = goes_by_the_clock && made <= self.times.at(now)
                     || end.is_some_and(|end| (next..end).contains(&held.start));
                 self.times.urgent = is_current.then_some((next.saturating_sub(1), made));
                 last = last.max(is_current.then_some(made));

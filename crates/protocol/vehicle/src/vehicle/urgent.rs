@@ -27,6 +27,8 @@ pub(super) struct Urgent<O> {
     pub outbox: O,
     /// Its front report may have been sent, in this boot or another.
     pub is_in_doubt: bool,
+    /// Its note is from an earlier boot. Release 0.2.0 may have run since, and it sends without a note.
+    may_be_outdated: bool,
     /// Where the welcome had the session, if the front report may open the ticket from there.
     pub opens_at: Option<Position>,
     /// Its one report is saved, but the other outbox cannot store that. The report stays, to account for it after a boot.
@@ -97,6 +99,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     pub fn set_urgent_outbox(&mut self, outbox: O) -> Result<(), O::Error> {
         let mut urgent = Urgent {
             is_in_doubt: !outbox.is_empty(),
+            may_be_outdated: !outbox.is_empty(),
             outbox,
             opens_at: None,
             is_kept: false,
@@ -308,6 +311,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             .urgent
             .as_ref()
             .map_or(Waiting::UNSENT, |it| it.waiting());
+        let is_current = self.urgent.as_ref().is_none_or(|it| !it.may_be_outdated);
         let has_place = waiting.has_end(end);
         let has_vanished = has_place && is_opening && !self.has_urgent();
         // Under an open ticket it follows all that has been sent.
@@ -328,7 +332,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             // No hash can be taken across a hole. If the last may be of either kind, both are kept.
             None if is_opening && count <= self.outbox.countable() => match waiting.is_last_at(end)
             {
-                Some(false) if end.next <= self.sent_end => return Ok(false),
+                Some(false) if is_current && end.next <= self.sent_end => return Ok(false),
                 is_last => is_last == Some(true),
             },
             // The urgent report is itself a hole.
@@ -356,6 +360,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         };
         // An empty opening packet may have overtaken one that has the report, and that can still be saved.
         urgent.is_in_doubt &= urgent.opens_at == Some(position) && !is_hole;
+        urgent.may_be_outdated = false;
         if !is_hole {
             return Ok(0);
         }
