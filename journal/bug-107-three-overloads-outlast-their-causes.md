@@ -196,3 +196,17 @@ We counted the busiest server's bytes by kind. Check-ins were no longer multipli
 After the first ejection, a successor leads two or three logs and tries to send 30 to 48 kB/s on a link of 28. It really is too slow for that, and so is the next.
 
 So the fault is that leads move to servers whose links have no more room. Next, give the lead back, and stop ejecting, once a successor lags as its predecessor did.
+
+### The fourth attempt
+
+The control group's leader took its usual output to be 44 kB/s, where it was 28, because the mean still held the burst of its start. So it excused too little of its own queue.
+[The patch](bug-107-fourth-attempt.patch) goes by the median second, forgets no burst until a round trip shows that it has left, and counts the queue that congestion leaves.
+Its options are variables of the environment, and we ran `KEEP=1 SEED=1.5 MED=1 SL=1.5 DRAIN=0.9`.
+
+| On seeds 1 to 12 | Pass | Most servers out | Most that were called slow at the end | Worst second |
+|---|---|---|---|---|
+| Without it | 0 | 8 | 8 | 0.8 to 5.3 s |
+| With it | 4 | 2 | 0 | 0.5 s on those four, and 3 to 10 s on the rest |
+
+It ends the chain of ejections, but **was not kept, since waits were worse.** In one trace a shard's leader sent 38 kB/s for 25 s, against its usual 21, and its queue grew until it called itself cut off.
+Ejection had been relieving such servers. We did not find what the extra bytes were.

@@ -6,3 +6,4 @@ The audit's `autosplit` added eight busy vehicles to one site, and waited for an
 Spread evenly, they raise the fair share as much as any shard's load, so the hottest shard stays near the rule's threshold.
 
 The audit's scenario `known_issue_1561` has the first workload. It is expected to wait in vain for that split, and says whether it did.
+It is played only when it is named. Its one run stalled as expected, and ended as inconclusive because the checker missed the forgery `only_two_disks_are_current`.

@@ -8,7 +8,7 @@ A lone backlog of 4,000 reports then took three to six times as long as it does 
 We had blamed the receiver's own round trips. A trace showed those about 35 ms over their base, which is within the target.
 It was the leader's word that held credit at two packets. A leader reports the worst lag of four followers, and each of those times a single disk.
 
-In [our best cure](bug-731-allow-for-jitter.patch), a follower's path measures its *jitter*, the mean change in lag from one round to the next, and takes twice that off its lag. A queue that stands delays every round alike, so it is still seen.
+In [our first cure](bug-731-allow-for-jitter.patch), a follower's path measures its *jitter*, the mean change in lag from one round to the next, and takes twice that off its lag. A queue that stands delays every round alike, so it is still seen.
 
 | Tried | Clears in, on seeds 1 to 6 | No slower than on steady syncs | Others' worst wait beside backlogs that fill the links, on four seeds |
 |---|---|---|---|
@@ -25,10 +25,32 @@ The patch has it only on the path to a follower's disk, which gave the same time
 **The cost** is in the last column: bulk's own bursts are jitter too. At most 120 ms is ever excused.
 
 **It was not kept.** The tests of flow and overload passed with it, until an unrelated change shifted their events. Then others waited 1.03 s in one surge, against a bound of 1 s,
-and in `no_backlog_keeps_another_out_of_a_slow_path` a backlog stood for 3.4 s, against 3. Next, measure the jitter of the syncs themselves, at the follower, so that bursts on a link add nothing to it.
+and in `no_backlog_keeps_another_out_of_a_slow_path` a backlog stood for 3.4 s, against 3.
 
 With the patch, 24 floods of 26 in the storms met their first bound, which went by the links. The other two had flushes of 4 kB and syncs of up to 60 ms, and took 1.1 and 1.6 times as long.
 
+## The second attempt
+
+Every server already tells its neighbours how long its last sync took. With [this patch](bug-731-take-off-the-last-sync.patch), a leader takes that off the follower's lag, up to 60 ms. So quick disks are excused nothing, whatever their loops and links do.
+
+| The most that is taken off | Mean time to clear, on 8 seeds | On steady syncs |
+|---|---|---|
+| 20 ms | 15.2 s | 9.2 s |
+| 40 ms | 7.7 s | 8.7 s |
+| **60 ms** | **5.2 s** | **8.4 s** |
+
+With flushes of 4 kB, the quicker backlog of one shard then filled every server's memory for flushes, and another shard's stood for up to 6 s. That is probably why the patch failed too.
+To ignore that memory in a shard which is not itself behind mended it on 64 seeds, but would let bulk bring a slow disk to refusing fresh reports.
+So nothing is taken off within 2 s of a flush on the leader's own disk.
+
+**The cost.** Where it is bulk that makes syncs long, fresh reports may wait 60 ms longer.
+
+**It is not applied.** With it, `backlogs_fill_links_of_any_size_and_fresh_reports_do_not_wait` used 49% of its widest links, and asks for half. We did not find whether the patch caused that, or only shifted the events.
+
 `known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick`, in `simulation/tests/flow.rs`, shows the bug.
+
+## What the patch leaves
+
+A disk that is always flushing is as before. `known_issue_731_a_flood_clears_in_ten_times_what_its_links_need`, in `simulation/tests/storms.rs`, holds such a group to the storms' first bound.
 
 Storm 300686, at commit 93c92401, probably had this among its causes. We did not print its credit.

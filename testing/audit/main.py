@@ -28,7 +28,9 @@ def main():
     parser = argparse.ArgumentParser(prog="testing/audit/run BINARY")
     parser.add_argument("scratch", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("failures", type=Path, help=argparse.SUPPRESS)
-    parser.add_argument("scenarios", nargs="*", help=f"some of {', '.join(SCENARIOS)} (default: all)")
+    parser.add_argument(
+        "scenarios", nargs="*", help=f"some of {', '.join(SCENARIOS)} (default: all but known issues)"
+    )
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults; timing still varies")
     parser.add_argument("--at-once", type=int, default=len(SCENARIOS), help="scenarios (default: all)")
     # It keeps the evidence of a pass. The gain was not measured. Off by default, since records are
@@ -37,7 +39,7 @@ def main():
         "--keep", action="store_true", help="keep the logs and records of those that pass too"
     )
     options = parser.parse_args()
-    names = options.scenarios or list(SCENARIOS)
+    names = options.scenarios or [name for name in SCENARIOS if name not in KNOWN_STALLS]
     if unknown := set(names) - set(SCENARIOS):
         parser.error(f"there is no scenario {unknown}")
 

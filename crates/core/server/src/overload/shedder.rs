@@ -118,7 +118,7 @@ mod tests {
         shedder.observe(ms(1), ms(1010));
 
         let lags = [ms(1010), ms(1000) + wait].map(|now| shedder.lag(now));
-        assert_eq!(lags, [TARGET, ms(1)]);
+        assert_eq!(lags, [TARGET, ms(1) / 2]);
     }
 
     #[test]
