@@ -12,7 +12,7 @@ leads to a checksum for every other extent. Each extent is guessed from the part
 Parity is made only from parts that have been checked so.
 
 It costs a new request in the copy protocol, and more reads every 10 s while a damaged piece cannot be mended. Queries do not guess, so they fail until the repair is done.
-The search stops at 4,096 mixtures for an extent, so three pieces that are damaged in many separate places within the same page can still defeat it. Their files are kept.
+The search stops at 4,096 mixtures for an extent, which was [bug 1501](bug-1501-scattered-damage-defeated-a-repair.md). If it fails, the files are kept.
 
 The tests are `three_parts_with_damaged_headers_are_mended` and the two that end in `mend_each_other` in `storage/tests/disk/coded.rs`, which all failed without the fix,
 and `remnants_give_every_piece_wherever_three_are_damaged_and_never_a_wrong_byte` in `segments/tests/parity.rs`.

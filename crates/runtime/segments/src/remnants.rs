@@ -22,6 +22,8 @@ const RUNS: [(usize, bool); 5] = [
     (1, false),
 ];
 const MAX_MIXTURES: usize = 4096;
+/// The code's symbols have two bytes, which lie this far apart.
+const HALVES_APART: usize = 32;
 
 /// The checked bytes of a piece. `files` are any of the segment's, unchecked, each as long as it ought to be.
 pub fn from_remnants<'a>(
@@ -53,7 +55,8 @@ struct Guessed<'a> {
 }
 
 impl Guessed<'_> {
-    fn guesses(&self, offset: u64, len: usize) -> Vec<Bytes> {
+    /// After a [`vote`], and as they were.
+    fn guesses(&self, offset: u64, len: usize) -> [Vec<Bytes>; 2] {
         let unit = PARITY_FILE.unit_bytes;
         let range = offset / unit * unit..(offset + len as u64).next_multiple_of(unit);
         let nothing = Bytes::new();
@@ -81,8 +84,26 @@ impl Guessed<'_> {
             }
         }
         let skipped = (offset - range.start) as usize;
-        Vec::from_iter(guesses.iter().map(|it| it.slice(skipped..skipped + len)))
+        [vote(&guesses), guesses]
+            .map(|all| Vec::from_iter(all.iter().map(|it| it.slice(skipped..skipped + len))))
     }
+}
+
+/// Gives every guess the value that most have for each symbol, if any two agree. Where only one of five pieces is wrong, at
+/// least two guesses are right, and no two wrong ones are equal. So only the symbols that several pieces have lost are left to [`mix`].
+fn vote(guesses: &[Bytes]) -> Vec<Bytes> {
+    let mut voted = Vec::from_iter(guesses.iter().map(|it| it.to_vec()));
+    let bytes = guesses.first().map_or(0, Bytes::len);
+    for low in (0..bytes).filter(|it| it % (2 * HALVES_APART) < HALVES_APART) {
+        let symbols = guesses.iter().map(|it| [it[low], it[low + HALVES_APART]]);
+        let count = |symbol| (symbols.clone().filter(|it| *it == symbol).count(), symbol);
+        if let Some((2.., winner)) = symbols.clone().map(count).max() {
+            for guess in &mut voted {
+                [guess[low], guess[low + HALVES_APART]] = winner;
+            }
+        }
+    }
+    voted.into_iter().map(Bytes::from).collect()
 }
 
 /// Tries every choice of a guess for each run in which they differ, unless there are too many.
@@ -135,9 +156,11 @@ impl ReadAt for Guessed<'_> {
         own.filter_map(|(_, file)| file.read_at(offset, len).ok())
             .find(|bytes| xxh3_64(bytes) == checksum)
             .or_else(|| {
-                let guesses = self.guesses(offset, len);
-                RUNS.into_iter()
-                    .find_map(|runs| mix(&guesses, runs, checksum))
+                let tries = |guesses: Vec<Bytes>| {
+                    RUNS.into_iter()
+                        .find_map(|runs| mix(&guesses, runs, checksum))
+                };
+                self.guesses(offset, len).into_iter().find_map(tries)
             })
             .ok_or(Error::Unavailable(self.id))
     }

@@ -189,6 +189,17 @@ fn remnants_give_every_piece_wherever_three_are_damaged_and_never_a_wrong_byte()
         }
     }
 
+    // Each of three pieces is damaged in twenty places of one page.
+    for damaged in [[0, 1, 2], [0, 3, 4], [1, 2, 3]] {
+        let mut files = sound();
+        for nth in 0..60 {
+            files[damaged[nth % 3]][1000 + 67 * nth] ^= 0x55;
+        }
+        for piece in Pieces::ALL.iter() {
+            assert!(give(&files, piece).unwrap() == stripe.files[piece.index()]);
+        }
+    }
+
     // Long stretches of damage to three pieces, all in one page.
     let mut files = sound();
     files[0][4000..].fill(0);
