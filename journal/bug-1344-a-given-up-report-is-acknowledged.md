@@ -23,4 +23,4 @@ Firmware of 0.1.0 gives no position, and nor does a gateway that only asks, so t
 
 Earlier releases cannot apply the new record. So a loss from before an upgrade is noted when that is finalised.
 
-**Tests.** The simulation's `held_reports.rs`, and `sources/held_report_that_was_given_up.py`.
+**Tests.** The simulation's `held_reports.rs`, `sources/held_report_that_was_given_up.py`, and for gateways `sources/held_part_that_was_given_up.py`.

@@ -14,5 +14,6 @@ A purge between the copies can do the same. The command names that loss, and the
 **Test.** `testing/reproductions/sources/copies_around_a_compaction.py`.
 
 That is no oversight in the decoder. Parity is linear in the bytes of the parts' files, and a compaction sorts and compresses the reports anew. Each byte of either parity is then one equation in two unknown bytes, and only that compression ties the two sets together.
+So the two may well determine the reports, but only a search through possible reports could find them. That is infeasible, and not impossible in principle.
 A backup's manifest has fingerprints and no reports. Keeping the small pieces after a compaction would only move the moment at which they go.
 The case `two-parities` is expected to fail.

@@ -5,6 +5,7 @@
 //! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
+mod forestalled;
 mod line;
 mod other_histories;
 mod records;

@@ -29,6 +29,8 @@ pub struct Refill {
     pub(super) partings: BTreeMap<usize, GroupTime>,
     /// The disks that have gone on beyond that.
     pub(super) forks: BTreeSet<usize>,
+    /// Some source has reports of another history, whose numbers the base has given out again or may have.
+    pub leaves_out_reports: bool,
     /// Other sources' erasures.
     pub(super) erased: Vec<Erased>,
     pub(super) foreign_erasures: Vec<ForeignErasure>,

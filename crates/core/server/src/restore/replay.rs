@@ -9,7 +9,7 @@ use replication::SavedLog;
 use wire::ShardId;
 
 use crate::{
-    Backup, Checkpoint, GroupRecord, Rank, decompress, is_readable_checkpoint,
+    Backup, Checkpoint, GroupRecord, Rank, decompress, has_reports, is_readable_checkpoint,
     shard::state::{Memtable, Stage, State, is_readable},
 };
 
@@ -138,14 +138,19 @@ impl Replayed {
         }
     }
 
-    /// Whether an unsafe recovery has cut its log, and has yet to find the servers to take a report.
-    pub(super) fn awaits_repair(&self) -> bool {
-        let voters = self.holders.difference(&self.group.layout.removed).count();
-        let last_cut = self.state.manifest.cuts.last();
-        voters <= SPARE_REPLICAS
-            && last_cut.is_some_and(|it| {
-                it.recovery > 0 && !it.is_inherited && it.end == self.state.reports_end()
-            })
+    /// Whether its directory gives it enough servers to take a report.
+    pub(super) fn could_serve(&self) -> bool {
+        self.holders.difference(&self.group.layout.removed).count() > SPARE_REPLICAS
+    }
+
+    pub(super) fn source(&self) -> (&State, &Checkpoint) {
+        (&self.state, &self.checkpoint)
+    }
+
+    /// The end of its last report that is known to be committed.
+    pub(super) fn committed_reports_end(&self) -> GroupTime {
+        let is_one = |it: &&Drafted| it.at.index <= self.committed.index && has_reports(&it.bytes);
+        (self.entries.iter().rfind(is_one)).map_or(self.logged_from, |it| after(it.time))
     }
 
     /// As of the log's end.

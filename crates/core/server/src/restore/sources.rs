@@ -12,6 +12,7 @@ use wire::ShardId;
 
 use super::{
     Tail,
+    forestalled::is_forestalled,
     refill::{Holding, Place, Refill},
     replay::{Drafted, Replayed, after},
 };
@@ -112,15 +113,25 @@ fn merge_one(
     OnDisks { replicas, tails }: &OnDisks,
 ) -> Option<(Backup, Refill)> {
     let stored = backup.map(|it| (State::at(&it.checkpoint), it));
-    // Such a recovery has given out no number again, so it need not cost the reports that it was about to give up.
-    let is_forestalled = |short: &Replayed| {
-        let end = short.state.reports_end();
-        let mut others = (replicas.iter().map(|it| &it.state)).chain(stored.iter().map(|it| &it.0));
-        short.awaits_repair()
-            && others.any(|it| it.reports_end() > end && parting(it, &short.state) >= Some(end))
+    let in_the_store = stored.as_ref().map(|(state, it)| (state, &it.checkpoint));
+    let all = (replicas.iter().map(Replayed::source)).chain(in_the_store);
+    let gives_way = |source, could_serve| is_forestalled(source, could_serve, all.clone(), tails);
+    let outdoes = |disk: &Replayed, (state, it): &(State, Backup)| {
+        goes_on_from(disk, state, it)
+            || is_forestalled(
+                (state, &it.checkpoint),
+                true,
+                [disk.source()].into_iter(),
+                tails,
+            )
     };
-    let chosen = best_of(replicas.iter().filter(|it| !is_forestalled(it)))
-        .filter(|disk| (stored.iter()).all(|(state, it)| goes_on_from(disk, state, it)));
+    let standing_replicas = Vec::from_iter(
+        replicas
+            .iter()
+            .filter(|it| !gives_way(it.source(), it.could_serve())),
+    );
+    let chosen = best_of(standing_replicas.into_iter())
+        .filter(|disk| stored.iter().all(|it| outdoes(disk, it)));
     let mut base = match chosen {
         Some(disk) => disk.as_backup(shard),
         None => stored.as_ref()?.1.clone(),
@@ -242,6 +253,20 @@ fn merge_one(
         // Snapshots of a running group may end within a millisecond.
         restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
     }
+    let went_its_own_way = |theirs: &State, group: &GroupRecord, committed_until: GroupTime| {
+        // Any report of a history that was cut off may have been acknowledged.
+        let is_cut_off = stretch(theirs, group) < (history, recoveries);
+        let end = if is_cut_off {
+            theirs.timeline.end
+        } else {
+            committed_until
+        };
+        parting(theirs, &state).is_some_and(|at| at < end)
+    };
+    let leaves_out_reports = (replicas.iter())
+        .any(|it| went_its_own_way(&it.state, &it.group, it.committed_reports_end()))
+        || (stored.iter())
+            .any(|(theirs, it)| went_its_own_way(theirs, &it.group, theirs.timeline.end));
     let erased = std::mem::take(&mut restored.erasures_taken);
     let outnumbered = std::mem::take(&mut restored.outnumbered);
     let foreign_erasures = std::mem::take(&mut restored.foreign_erasures);
@@ -263,6 +288,7 @@ fn merge_one(
             foreign_erasures,
             outnumbered,
             forks,
+            leaves_out_reports,
             holdings,
             ended,
             gap_from: gaps.into_iter().flatten().next(),

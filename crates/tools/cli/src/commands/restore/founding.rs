@@ -228,6 +228,7 @@ pub(super) fn run(
     println!("{}", table(&shards));
     let is_lacking = !lacking.is_empty()
         || !survey.damaged_files.is_empty()
+        || !survey.forked().is_empty()
         || shards.values().any(|it| !it.has_backup);
     super::next_steps::print(
         args,
@@ -365,6 +366,13 @@ fn describe_loss(
             "\nThe sources of shards {} have reports from after a gap in their logs. Those would be kept, but a vehicle that \
              was revoked in the gap would be accepted.",
             text::list(with_gaps)
+        );
+    }
+    if let forked @ [_, ..] = &survey.forked()[..] {
+        loss += &format!(
+            "\nThe sources of shards {} are of two histories, as after an unsafe recovery or a return to snapshots. The \
+             reports that only the other one has would be left out.",
+            text::list(forked)
         );
     }
     let given_up = &record.layout.unsafe_recoveries.shards;

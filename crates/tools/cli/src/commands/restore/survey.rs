@@ -223,6 +223,17 @@ impl<'a> Survey<'a> {
         base.refill.as_ref()?.gap_from
     }
 
+    /// The shards of which some source has reports that the new group leaves out, since they are of another history.
+    pub fn forked(&self) -> Vec<ShardId> {
+        let leaves_out = |it: &Base| it.refill.as_ref().is_some_and(|it| it.leaves_out_reports);
+        Vec::from_iter(
+            self.shards
+                .iter()
+                .filter(|it| leaves_out(it.1))
+                .map(|it| *it.0),
+        )
+    }
+
     pub fn backups(&self) -> impl Iterator<Item = &Backup> + Clone {
         self.shards.values().map(|it| &it.backup)
     }

@@ -1,0 +1,16 @@
+# Bug 1500: an unsafe recovery that had saved nothing outranked a snapshot with more
+
+Status: fixed. Found by a tester of the fix of [bug 1221](bug-1221-an-unfinished-recovery-outranked-later-disks.md).
+
+An unsafe recovery gave up 18 of 36 reports, and got a third server. The group was lost before it saved anything. A restore was given a snapshot that had all 36. It kept 18, named no loss, and advised wiping the snapshot.
+
+**Cause.** A log that had been cut gave way only while it lacked three voters. And no restore ever named the reports of a history that it did not go on from.
+
+**Fix.** A cut log, or its backup, that has saved no report since now gives way to a source that has more reports, and all else that it has: vehicles, keys, commands, erasures and archived objects.
+Whenever some source has reports of another history than the base, `restore` says so before it asks, and tells the operator to keep the disks.
+
+A session has one report under each number, so a restore can keep only one of two histories that have both gone on. It prefers the recovered one, since the root key has accepted the other's loss.
+
+To add the snapshot's reports to the recovered log would also serve one that had taken only a command since. We did not build that. An erasure since the cut, or a child that has given those numbers out again, would each need a rule of its own.
+
+**Test.** `sources/snapshot_beside_a_finished_recovery.py`.
