@@ -2,6 +2,7 @@
 and a second van gets a new key. Every copied log has all of those, and the restore must keep them. A third van's key is replaced in the
 gap, so its old key must not work again.
 
+--erase: the van is erased first, which must spare its later mail. --connect: the new key is last used only to connect.
 --quiet: no report comes after the flush. --control: the flush comes before the copy."""
 
 import base64
@@ -12,7 +13,7 @@ import sys
 from group import need, noise, verdict
 from sources_rig import CONTROL, Group, is_acknowledged, say, tracker
 
-QUIET = "--quiet" in sys.argv
+QUIET, ERASES = "--quiet" in sys.argv, "--erase" in sys.argv
 
 
 def receive(g, van):
@@ -36,10 +37,10 @@ for it in "van", "mended", "stolen":
     g.enroll(it)
 thief = tracker(g, "stolen")
 need(g.report("van", noise(20, 100), patience=120), "acks")
-send(g, "before the gap")
+ERASES or send(g, "first")
 g.must("compact")
 need(g.report("van", ["in the gap"], patience=120), "acks")
-send(g, "in the gap")
+ERASES or send(g, "second")
 g.must("enroll", "stolen", "--replace")
 CONTROL and g.must("compact")
 copies = {it: f"{g.root}/copy{it}" for it in g.servers}
@@ -47,12 +48,17 @@ with g.paused():
     for server, copy in copies.items():
         shutil.copytree(g.data(server), copy, ignore=shutil.ignore_patterns("log", "*.partial"))
 CONTROL or g.must("compact")
+if ERASES:
+    g.must("erase", "van", "--yes")
+    send(g, "first"), send(g, "second")
 receive(g, "van")
 send(g, "after the gap")
 g.must("revoke", "mended")
 g.must("enroll", "mended", "--replace")
 for it in () if QUIET else ("mended", "stolen", "van"):
     need(g.report(it, ["after the gap"], patience=120), "acks")
+if "--connect" in sys.argv:
+    receive(g, "mended")
 g.stop()
 for server, copy in copies.items():
     shutil.copytree(f"{g.data(server)}/log", f"{copy}/log")
@@ -60,7 +66,7 @@ for server, copy in copies.items():
 done = g.must_restore("--revoked", "/dev/null", disks=list(copies.values()))
 print("the restore met a gap:", "after a gap" in done.stderr + done.stdout)
 faults = []
-if (after := box(g, "van")) != [("done", "before the gap"), ("done", "in the gap"), ("held", "")]:
+if (after := box(g, "van")) != [("done", "first"), ("done", "second"), ("held", "")]:
     faults.append(f"the mailbox is {after}")
 say(g, "command", "release", "--held")
 receive(g, "van")

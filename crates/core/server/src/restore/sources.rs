@@ -208,9 +208,9 @@ fn merge_one(
         let forked = forked.filter(|it| counts && state.line_ends_after(it.time).is_none());
         let lacking = forked.chain(tail.beyond(&state, last)).map(|it| &it.bytes);
         let (applied, lacking): (Vec<_>, Vec<_>) = lacking.partition(|it| taken.contains(*it));
-        ended.extend(restored.take_endings_in(&lacking, &before));
+        ended.extend(restored.take_endings_in(&lacking, false, &before));
         // These have given their new keys, each in its place among the revocations.
-        let touched = restored.take_endings_in(&applied, &before);
+        let touched = restored.take_endings_in(&applied, true, &before);
         ended.extend(touched.into_iter().filter(|it| restored.has_revoked(*it)));
     }
     restored.doubt_every_blackout();

@@ -126,7 +126,10 @@ pub(crate) fn saves_anything(entry: &Bytes) -> bool {
             Change::Step(_, _, Step::End(types::mail::State::Cancelled)) => !erases,
             _ => false,
         },
-        Record::Reports { .. } | Record::Register { .. } | Record::ReplaceKey { .. } => true,
+        Record::Open { .. }
+        | Record::Reports { .. }
+        | Record::Register { .. }
+        | Record::ReplaceKey { .. } => true,
         _ => false,
     })
 }

@@ -33,7 +33,11 @@ use crate::Flush;
 
 /// The furthest that any of some erasures goes in each session's reports, and how far each goes in its mail.
 #[derive(Clone)]
-pub(crate) struct Erased(BTreeMap<SessionId, (u64, Vec<MailBound>)>);
+pub(crate) struct Erased {
+    bounds: BTreeMap<SessionId, (u64, Vec<MailBound>)>,
+    /// They are in entries that the state has taken, so it may have mail from after them.
+    are_in_its_log: bool,
+}
 
 impl FromIterator<(SessionId, u64, MailBound)> for Erased {
     fn from_iter<I: IntoIterator<Item = (SessionId, u64, MailBound)>>(erasures: I) -> Self {
@@ -43,7 +47,10 @@ impl FromIterator<(SessionId, u64, MailBound)> for Erased {
             known.0 = below.max(known.0);
             known.1.push(mail);
         }
-        Self(all)
+        Self {
+            bounds: all,
+            are_in_its_log: false,
+        }
     }
 }
 
@@ -172,7 +179,7 @@ impl Restored {
         self.erasures_taken.push(erased.clone());
         let known = self.state.manifest.erasures.count();
         for (session, position) in super::positions_at(&self.checkpoint) {
-            let Some(&(below, ref mail)) = erased.0.get(&session) else {
+            let Some(&(below, ref mail)) = erased.bounds.get(&session) else {
                 continue;
             };
             let below = position.next.min(below);
@@ -180,7 +187,19 @@ impl Restored {
             if below > self.state.manifest.erasures.below(session) {
                 self.state
                     .erase(session, below, Default::default(), WallTime(0));
-                self.state.erase_mail(session, MailBound::ALL);
+                let last = mail
+                    .iter()
+                    .map(|it| it.until)
+                    .max()
+                    .filter(|_| erased.are_in_its_log);
+                let until = last.unwrap_or(MailBound::ALL.until);
+                self.state.erase_mail(
+                    session,
+                    MailBound {
+                        until,
+                        ..MailBound::ALL
+                    },
+                );
             }
             for &bound in mail {
                 self.state.erase_mail(session, bound);
@@ -214,8 +233,14 @@ impl Restored {
     }
 
     pub fn has_revoked(&self, session: SessionId) -> bool {
-        (self.checkpoint.sessions.get(session))
-            .is_none_or(|it| session_snapshot::decode(it).revoked)
+        self.session(session).is_none_or(|it| it.revoked)
+    }
+
+    fn session(&self, id: SessionId) -> Option<super::Session> {
+        self.checkpoint
+            .sessions
+            .get(id)
+            .map(session_snapshot::decode)
     }
 
     fn apply(&mut self, records: Vec<Record<'_>>) {
@@ -300,8 +325,13 @@ impl Restored {
         ended
     }
 
-    /// Likewise for `entries` that it lacks. `before` has its sessions as they were before any of those.
-    pub fn take_endings_in(&mut self, entries: &[&Bytes], before: &Checkpoint) -> Vec<SessionId> {
+    /// Likewise for `entries` that it lacks, or has taken after a gap. `before` has its sessions as they were before any of those.
+    pub fn take_endings_in(
+        &mut self,
+        entries: &[&Bytes],
+        are_in_its_log: bool,
+        before: &Checkpoint,
+    ) -> Vec<SessionId> {
         let (mut ended, mut erased) = (Vec::new(), Vec::new());
         if entries.is_empty() {
             return ended;
@@ -323,7 +353,12 @@ impl Restored {
                     session,
                     generation,
                     ..
-                } if generation.key_serial() != *key_serials.get(&session).unwrap_or(&0) => {
+                } if generation.key_serial() != *key_serials.get(&session).unwrap_or(&0)
+                    && Some(generation.key_serial())
+                        != self
+                            .session(session)
+                            .map(|it| it.generation.get().key_serial()) =>
+                {
                     ended.push(session)
                 }
                 Record::Command(super::Command::Erase {
@@ -358,7 +393,10 @@ impl Restored {
             }
         }
         if !erased.is_empty() {
-            self.erase(&erased.into_iter().collect());
+            self.erase(&Erased {
+                are_in_its_log,
+                ..erased.into_iter().collect()
+            });
         }
         ended
     }
