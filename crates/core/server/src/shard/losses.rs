@@ -2,15 +2,20 @@
 //!
 //! A split leaves reports where they are. So a closed shard's leader tells its children, until each answers that it, or every
 //! shard that has taken its place, has noted them.
+//!
+//! An unsafe recovery gives parts up only once it has every holder's inventory, and vehicles are retrying all that time. So a
+//! shard that has lost three servers first *takes stock* of what it and its ancestors have left.
 
 use std::time::Duration;
 
-use directory::{GroupVersion, LogId, Pieces, ServerId};
+use directory::{GroupVersion, LogId, Pieces, SPARE_REPLICAS, ServerId};
 use keys::GroupTime;
+use replication::Replica;
 use wire::ShardId;
 
 use super::{
     Shard,
+    history_driver::history_view,
     state::{Stage, lost_parts::LostParts},
 };
 use crate::{
@@ -20,6 +25,8 @@ use crate::{
 };
 
 const TELL_EVERY: Duration = Duration::from_millis(500);
+/// After this, whatever a silent holder or ancestor may have is taken to be lost. That costs only repeated reports.
+const TAKE_STOCK_WITHIN: Duration = Duration::from_secs(5);
 
 /// Of one leader's term.
 #[derive(Default)]
@@ -31,6 +38,26 @@ pub(super) struct Losses {
     /// The children that have noted all of them.
     noted_by: Vec<ShardId>,
     tell_at: Duration,
+    stock: Stock,
+}
+
+#[derive(Default)]
+struct Stock {
+    begun_at: Option<Duration>,
+    has_heard_parent: bool,
+    is_taken: bool,
+}
+
+/// Until its repair has ended.
+fn has_lost_most_holders(shard: ShardId, cx: &Context) -> bool {
+    let abandoned = &cx.layout().unsafe_recoveries.servers;
+    !abandoned.is_empty()
+        && (cx.layout().placement(LogId::Shard(shard)))
+            .is_some_and(|it| it.holders.intersection(abandoned).count() > SPARE_REPLICAS)
+}
+
+fn line_has_lost_most_holders(shard: ShardId, cx: &Context) -> bool {
+    (cx.layout().ancestry(shard)).any(|it| has_lost_most_holders(it, cx))
 }
 
 impl Losses {
@@ -43,6 +70,44 @@ impl Losses {
 }
 
 impl Shard {
+    pub(super) fn is_taking_stock(&self, cx: &Context) -> bool {
+        // An open shard that has kept its quorum goes on serving, whatever has befallen its ancestors.
+        let ledger = &self.state.ledger;
+        !self.losses.stock.is_taken
+            && ledger.version >= GroupVersion::V3
+            && line_has_lost_most_holders(self.id, cx)
+            && (self.state.stage.children().is_some()
+                || has_lost_most_holders(self.id, cx)
+                || ledger.unsafe_recoveries() == cx.layout().unsafe_recoveries.count)
+    }
+
+    pub(super) fn take_stock(&mut self, replica: &Replica, cx: &Context) {
+        if replica.is_short() || self.is_importing() {
+            self.losses.stock = Stock::default();
+            return;
+        } else if !self.is_taking_stock(cx) {
+            return;
+        }
+        let (state, stock) = (&self.state, &mut self.losses.stock);
+        let has_waited = cx.now >= *stock.begun_at.get_or_insert(cx.now) + TAKE_STOCK_WITHIN;
+        let awaits_parent = !stock.has_heard_parent
+            && (state.stage.parent()).is_some_and(|it| line_has_lost_most_holders(it, cx));
+        let view = history_view(state, &self.memtable, replica, cx);
+        if let Some(missing) = self.history.missing(&view, has_waited)
+            && (has_waited || !awaits_parent)
+        {
+            let mut lost = LostParts::default();
+            for (segment, parts) in missing {
+                lost.add(parts, state.positions_of(segment));
+            }
+            if awaits_parent {
+                lost.add(Pieces::PARTS, GroupTime(0)..state.inherited_until);
+            }
+            stock.is_taken = true;
+            self.losses.add(&lost);
+        }
+    }
+
     /// Those that an open shard's log lacks.
     pub(super) fn losses_to_note(&mut self) -> Option<LostParts> {
         if self.leader.is_none() || self.state.ledger.version < GroupVersion::V3 {
@@ -73,10 +138,18 @@ impl Shard {
     }
 
     pub(super) fn tell_children_of_losses(&mut self, cx: &Context, rpc: &mut Rpc) {
-        if cx.now < self.losses.tell_at {
+        if cx.now < self.losses.tell_at || self.is_taking_stock(cx) {
             return;
         }
-        for child in self.children_to_tell(cx) {
+        // Each of their leaders waits to hear that, even if nothing is lost.
+        let is_awaited = self.losses.stock.is_taken && line_has_lost_most_holders(self.id, cx);
+        let children = match self.state.stage.children() {
+            Some(both) if is_awaited && cx.directory().group_version() >= GroupVersion::V3 => {
+                both.into()
+            }
+            _ => self.children_to_tell(cx),
+        };
+        for child in children {
             self.losses.tell_at = cx.now + TELL_EVERY;
             let call = Call::NoteLostParts {
                 lost: self.losses.known.clone(),
@@ -94,6 +167,7 @@ impl Shard {
         rpc: &mut Rpc,
     ) {
         lost.add(Pieces::PARTS, reports_end..self.state.inherited_until);
+        self.losses.stock.has_heard_parent = true;
         self.losses.add(&lost);
         if let Some(parent) = self.state.stage.parent()
             && self

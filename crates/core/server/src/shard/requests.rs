@@ -262,11 +262,23 @@ impl Shard {
                 && cx.layout().ready_children(self.id).is_some()
         };
         self.is_unconfirmed(cx) && !is_about_history(body) && !reinstates
+            || self.state.stage.children().is_none()
+                && self.is_taking_stock(cx)
+                && brings_reports(body)
             || cx.directory().has_a_lost_historys_keys() && is_for_vehicles_or_readers(body)
             || self.owes_endings(replica)
                 && (is_for_vehicles_or_readers(body)
                     || changes_a_key(body)
                     || !is_about_history(body) && may_have_closed())
+    }
+}
+
+fn brings_reports(body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Verdicts(_) => true,
+        RequestBody::Call { call, .. } => {
+            matches!(call, Call::AtShard(it) if matches!(**it, ShardRequest::Gateway(_)))
+        }
     }
 }
 

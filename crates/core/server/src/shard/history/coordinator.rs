@@ -331,6 +331,23 @@ impl Coordinator {
         }
     }
 
+    /// The parts that none of the holders which have been heard has. Unless it `has_waited`, that must be all of them.
+    /// The repair plan would say so only once the segments have a new target.
+    pub fn missing(&self, view: &View<'_>, has_waited: bool) -> Option<Vec<(SegmentId, Pieces)>> {
+        let own = self.heard_inventory(view.me);
+        let missing = |segment: &Segment| {
+            let files = (self.heard.iter())
+                .filter_map(|it| self.heard_inventory(*it))
+                .flat_map(|it| it.of(segment.id));
+            let files = Pieces::from_iter(files.map(|it| it.0)) | segment.lost;
+            let is_in_the_log = segment.durable.is_none()
+                && own.is_some_and(|it| segment.id.first >= it.state.in_log.start);
+            (!files.suffice() && !is_in_the_log).then(|| (segment.id, Pieces::PARTS - files))
+        };
+        (has_waited || self.has_heard_all(view.layout()))
+            .then(|| view.manifest().local().iter().filter_map(missing).collect())
+    }
+
     pub fn census(&self, view: &View<'_>) -> Option<Census> {
         let silent = self.silent(view.layout());
         (silent.is_empty() || view.now >= self.since + INVENTORY_TIMEOUT).then(|| Census {

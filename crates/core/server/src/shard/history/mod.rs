@@ -376,6 +376,15 @@ impl History {
         leader.is_some_and(|leader| leader.mark_lost(view, out))
     }
 
+    /// `None` until a leader has its holders' inventories, or `has_waited` long enough for some.
+    pub fn missing(
+        &self,
+        view: &View<'_>,
+        has_waited: bool,
+    ) -> Option<Vec<(SegmentId, directory::Pieces)>> {
+        self.leader.as_ref()?.coordinator.missing(view, has_waited)
+    }
+
     /// Whether the operator's command `id` to compact is complete.
     pub fn has_compacted(&mut self, id: u64, state: &State) -> bool {
         let begun = &state.ledger.compactions;

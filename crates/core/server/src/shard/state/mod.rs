@@ -282,7 +282,7 @@ impl State {
     }
 
     /// Those of a segment's reports.
-    fn positions_of(&self, segment: SegmentId) -> Range<GroupTime> {
+    pub fn positions_of(&self, segment: SegmentId) -> Range<GroupTime> {
         let start = self.timeline.start_of(segment.first);
         start.max(self.inherited_until)..self.timeline.end_of(segment.last)
     }
