@@ -1,20 +1,37 @@
 """Bug 1344. A van misses the ack of a report, and so keeps it. The store loses that object, and the operator gives it up with
 `unsafe-recover --history`. The group must not prove to the van that the report is saved, or the van erases the only copy.
 
-With --restore the group is also restored before the van returns. With --control the store loses nothing."""
+With --restore the group is also restored before the van returns. With --control the store loses nothing.
+With --released (bug 1743), release 0.2.0 gives up files of the servers' instead, and today's restores that group."""
 
 import glob
 import os
 import sys
 
-from group import need, noise, verdict
+from group import BINARY, need, noise, pieces_in, verdict
+from previous_release import previous
+from restore_rig import wait_for
 from sources_rig import CONTROL, Group, say, send_and_miss_the_acks
 
-group = Group([1] * 5).found().with_archive("1s")
+RELEASED = "--released" in sys.argv
+group = Group([1] * 5, binary=previous(release="0.2.0") if RELEASED else BINARY).found()
 group.enroll("van")
 next(send_and_miss_the_acks(group, "van", held := noise(1, 900)))
-group.await_archived()
-if not CONTROL:
+if RELEASED:
+    group.must("compact")
+    group.await_health()
+    group.stop()
+    for it in pieces_in(f"{group.root}/data*/shards/0"):
+        os.remove(it)
+    group.start(1, 2, 3, 4, 5)
+    wait_for(
+        "the files to be given up", lambda: group.run("unsafe-recover", "--history", "--yes").returncode == 0
+    )
+    group.binary = BINARY
+    group.must_restore("--revoked", "/dev/null")
+else:
+    group.with_archive("1s").await_archived()
+if not CONTROL and not RELEASED:
     for it in glob.glob(f"{group.lake}/group-{group.id}/shard-0/*.parquet"):
         os.remove(it)
     group.query("van")

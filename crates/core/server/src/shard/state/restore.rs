@@ -508,8 +508,16 @@ impl Restored {
         let own = timeline
             .start_of(manifest.first_local())
             .max(*inherited_until)..timeline.end;
+        // Before version 3, a running group told no vehicle of what it gave up.
+        let untold = (manifest.segments_with_losses())
+            .filter(|it| {
+                it.id.last >= manifest.inherited_flushes
+                    && self.state.ledger.version < directory::GroupVersion::V3
+            })
+            .map(|it| (it.lost, self.state.positions_of(it.id)));
         (self.newly_lost.iter().cloned())
             .chain([(Pieces::PARTS, own)])
+            .chain(untold)
             .filter(|(parts, positions)| !parts.is_empty() && !positions.is_empty())
     }
 
