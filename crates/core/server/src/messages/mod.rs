@@ -365,6 +365,8 @@ pub(crate) enum Call {
         lost: LostParts,
         reports_end: keys::GroupTime,
     },
+    /// From that child to its parent, which answers with [`Call::NoteLostParts`].
+    AskForLostParts(#[serde(serialize_with = "directory::since_v3::variant")] ShardId),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which

@@ -44,6 +44,7 @@ pub(super) struct Losses {
 #[derive(Default)]
 struct Stock {
     begun_at: Option<Duration>,
+    ask_at: Duration,
     has_heard_parent: bool,
     is_taken: bool,
 }
@@ -73,15 +74,18 @@ impl Shard {
     pub(super) fn is_taking_stock(&self, cx: &Context) -> bool {
         // An open shard that has kept its quorum goes on serving, whatever has befallen its ancestors.
         let ledger = &self.state.ledger;
-        !self.losses.stock.is_taken
-            && ledger.version >= GroupVersion::V3
-            && line_has_lost_most_holders(self.id, cx)
-            && (self.state.stage.children().is_some()
-                || has_lost_most_holders(self.id, cx)
-                || ledger.unsafe_recoveries() == cx.layout().unsafe_recoveries.count)
+        let is_due = || {
+            ledger.version >= GroupVersion::V3
+                && line_has_lost_most_holders(self.id, cx)
+                && (self.state.stage.children().is_some()
+                    || has_lost_most_holders(self.id, cx)
+                    || ledger.unsafe_recoveries() == cx.layout().unsafe_recoveries.count)
+        };
+        // With little history, its repair may end first.
+        !self.losses.stock.is_taken && (self.losses.stock.begun_at.is_some() || is_due())
     }
 
-    pub(super) fn take_stock(&mut self, replica: &Replica, cx: &Context) {
+    pub(super) fn take_stock(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
         if replica.is_short() || self.is_importing() {
             self.losses.stock = Stock::default();
             return;
@@ -90,8 +94,14 @@ impl Shard {
         }
         let (state, stock) = (&self.state, &mut self.losses.stock);
         let has_waited = cx.now >= *stock.begun_at.get_or_insert(cx.now) + TAKE_STOCK_WITHIN;
-        let awaits_parent = !stock.has_heard_parent
-            && (state.stage.parent()).is_some_and(|it| line_has_lost_most_holders(it, cx));
+        let awaited = state.stage.parent().filter(|_| !stock.has_heard_parent);
+        let awaits_parent = awaited.is_some();
+        if let Some(parent) = awaited.filter(|_| cx.now >= stock.ask_at)
+            && cx.directory().group_version() >= GroupVersion::V3
+        {
+            stock.ask_at = cx.now + TELL_EVERY;
+            rpc.notify(cx, LogId::Shard(parent), Call::AskForLostParts(self.id));
+        }
         let view = history_view(state, &self.memtable, replica, cx);
         if let Some(missing) = self.history.missing(&view, has_waited)
             && (has_waited || !awaits_parent)
@@ -141,16 +151,16 @@ impl Shard {
         if cx.now < self.losses.tell_at || self.is_taking_stock(cx) {
             return;
         }
-        // Each of their leaders waits to hear that, even if nothing is lost.
-        let is_awaited = self.losses.stock.is_taken && line_has_lost_most_holders(self.id, cx);
-        let children = match self.state.stage.children() {
-            Some(both) if is_awaited && cx.directory().group_version() >= GroupVersion::V3 => {
-                both.into()
-            }
-            _ => self.children_to_tell(cx),
-        };
-        for child in children {
+        for child in self.children_to_tell(cx) {
             self.losses.tell_at = cx.now + TELL_EVERY;
+            self.tell_of_losses(child, cx, rpc);
+        }
+    }
+
+    pub(super) fn tell_of_losses(&self, child: ShardId, cx: &Context, rpc: &mut Rpc) {
+        let is_a_child = (self.state.stage.children()).is_some_and(|it| it.contains(&child));
+        let is_v3 = cx.directory().group_version() >= GroupVersion::V3;
+        if is_a_child && is_v3 && self.losses.has_looked && !self.is_taking_stock(cx) {
             let call = Call::NoteLostParts {
                 lost: self.losses.known.clone(),
                 reports_end: self.state.reports_end(),

@@ -195,6 +195,10 @@ impl Shard {
                 self.confirm_backup(&awaited, (requester, id, done), replica, cx, rpc);
                 return Ok(());
             }
+            Call::AskForLostParts(child) => {
+                self.tell_of_losses(child, cx, rpc);
+                return Ok(());
+            }
             Call::NoteLostParts { lost, reports_end } => {
                 self.on_parents_losses(requester.origin.server, (lost, reports_end), cx, rpc);
                 return Ok(());

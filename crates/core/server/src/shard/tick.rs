@@ -31,7 +31,7 @@ impl Shard {
             out.jobs.extend(self.tick_rollback_check(replica, cx));
             out.jobs.extend(self.tick_footprints(replica, cx));
             self.look_for_stand_ins(replica, cx, rpc);
-            self.take_stock(replica, cx);
+            self.take_stock(replica, cx, rpc);
             self.tell_children_of_losses(cx, rpc);
         }
         self.tick_leader(replica, cx, load);
