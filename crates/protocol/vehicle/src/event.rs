@@ -101,7 +101,8 @@ impl Acked {
 }
 
 /// The session is not where the outbox thought. Unless [the group is behind](Self::is_group_behind), the vehicle's
-/// storage was rolled back, or another device has its credentials. Reports that it still holds may be saved twice.
+/// storage was rolled back, another device has its credentials, or the group has given up a report whose ack it missed.
+/// Reports that it still holds may be saved twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Renumbered {
     /// Where the outbox had the session.
@@ -123,7 +124,8 @@ impl fmt::Display for Renumbered {
             "The group has lost reports that it had acknowledged, and this vehicle is not at fault; \
              the group's operator should see `wrenfield status`"
         } else {
-            "Either its storage was rolled back, or another device has its credentials; if so, revoke it"
+            "The group may have given up a report that it still held. Otherwise its storage was rolled back, or \
+             another device has its credentials; if so, revoke it"
         };
         match (self.from.next, self.to.next) {
             (ours, theirs) if ours == theirs => write!(
