@@ -11,4 +11,4 @@ Logging a step at once would only narrow the window, since the survivors may be 
 So **the control group now lists each step of over a second in the directory,** which every server saves. It is the control group that tells servers the date.
 A shard that is cut, given up or restored takes the dates of the steps that it missed as lost too. That needs group version 3, and costs one new directory for each step. The test is the case `unseen`.
 
-If every server that ran while the clocks were wrong is lost too, no witness is left. The survivors' disks are then just as if the clocks had been right, and only the vehicle's alarm flags the read, as in [bug 650](bug-650-every-clock-is-slow-at-a-restore.md).
+If every server that ran while the clocks were wrong is lost too, and no backup reached the store after the step, no witness is left. The survivors' disks and the store are then just as if the clocks had been right, and only the vehicle's alarm flags the read, as in [bug 650](bug-650-every-clock-is-slow-at-a-restore.md).

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Tail, sources::parting};
+use super::{Tail, parting::parting};
 use crate::{
     Checkpoint,
     shard::state::{State, bridge::saves_anything, facts},

@@ -6,7 +6,7 @@ use keys::WallTime;
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use super::sources::parting;
+use super::parting::parting;
 use crate::{Checkpoint, Gap, Loss, losses_at, shard::state::State};
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 mod forestalled;
 mod line;
 mod other_histories;
+mod parting;
 mod records;
 mod refill;
 mod replay;

@@ -6,13 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{Cut, Milestone, Phase, SPARE_REPLICAS, Segment, Stretch};
+use directory::{Milestone, Phase, SPARE_REPLICAS, Segment, Stretch};
 use keys::GroupTime;
 use wire::ShardId;
 
 use super::{
     Tail,
     forestalled::is_forestalled,
+    parting::parting,
     refill::{Holding, Place, Refill},
     replay::{Drafted, Replayed, after},
 };
@@ -326,29 +327,6 @@ fn goes_on_from(disk: &Replayed, stored: &State, backup: &Backup) -> bool {
         && disk.last_term >= backup.rank.position.term
         && parting(&disk.state, stored).is_none_or(|it| stored.time < it);
     order.is_gt() || order.is_eq() && has_it_all
-}
-
-/// The first position at which two logs may differ, apart from entries that were never committed. Logs part only where
-/// every server has stopped, or at a cut, and each remembers both. `None` if they have had just the same of those.
-pub(super) fn parting(a: &State, b: &State) -> Option<GroupTime> {
-    if a.ledger.log_number != b.ledger.log_number {
-        return Some(GroupTime(0));
-    }
-    let only_in = |ours: &State, theirs: &State| {
-        let is_theirs = |it: &Cut| {
-            (theirs.manifest.cuts.iter())
-                .any(|other| (other.at, other.recovery) == (it.at, it.recovery))
-        };
-        (ours.manifest.cuts.iter())
-            .find(|it| !is_theirs(it))
-            .map(|it| it.end)
-    };
-    let partings = [
-        only_in(a, b),
-        only_in(b, a),
-        a.calendar.parting(&b.calendar),
-    ];
-    partings.into_iter().flatten().min()
 }
 
 /// The position from which a log may have left the `base`'s line.
