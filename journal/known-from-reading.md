@@ -3,7 +3,7 @@
 Two readings of release 0.2.0 (b816d14c) listed 158 possible faults, and ran nothing. Items 1 to 63 are warnings in its guides and messages that stood in for a fix.
 The lettered items are what this journal had left open, accepted or unexplained. The table says what became of each, with items that are the same thing in one row.
 
-**19 items are not yet tried, and 20 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
+**16 items are not yet tried, and 20 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
 
 - *Fixed* and *open* give the bug, whose entry has the evidence. Some fixes take effect only once an upgrade is finalised.
 - *Impossible* means that the fault stays and has no safe fix. That and *no bug* are either *shown*, by a model or a run, or only *argued*.
@@ -30,7 +30,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 14 | The root key is used on the old group after a restore | Fixed: [887](bug-887-the-root-key-took-vehicles-back.md). Impossible for another copy of `authority/` if no store has the restore's note, argued: nothing in its reach has changed |
 | 15 | Firmware erases unsaved reports across a hole in its flash | Fixed: [1364](bug-1364-reports-were-erased-by-a-count-of-others.md). Impossible if a second device has its credentials, argued: that looks like the decay of a saved report |
 | 63 | Copies of disks follow one later disk, and drop reports that only they had | Fixed: [343](bug-343-restarted-snapshots-hide-a-lost-server.md) |
-| L11 | Three pieces that are each damaged in many places of one page are not recovered | Not yet tried |
+| L11 | Three pieces that are each damaged in many places of one page are not recovered | Fixed for one error in each symbol: [1501](bug-1501-scattered-damage-defeated-a-repair.md) |
 | L12 | Removals across a partition, and a yes from `safe-to wipe`, take three of a log's disks | Impossible, argued: `remove` must work with no quorum. The shard stops |
 | L13 | A restored shard loses three servers before its first backup, and begins empty | No bug, argued: reads are refused, and the former folder can be restored again |
 | 58, L14, W3 | Until an upgrade from 0.1.0 is finalised, `recover` forgets the archive and several fixes are off | No bug for `recover`, shown: it says so, queries of the archive are refused, `status` names the step, and `archive set` gives every report back. The rest is 0.1.0's behaviour until finalising, which the promises allow, argued. Not yet tried: having the command line alone wait for a revocation's backup |
@@ -38,7 +38,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 16, W4 | A done or cancelled command runs when it is sent again under its `--key` | Fixed within a key's limits: [900](bug-900-a-repeat-ran-a-done-command-again.md), [1260](bug-1260-replaced-settings-pushed-out-spent-ids.md). Open beyond them: [901](bug-901-a-cancelled-command-ran-after-its-expiry.md) |
 | 17, W6 | The bridge saves MQTT messages twice after a kill | Impossible at QoS 1, argued: a message has no lasting identity. Not yet tried: QoS 2 |
 | 18 | A gateway's part is saved twice if its answer is lost while the vehicle goes to a tracker and back (also in W6) | Fixed: [1366](bug-1366-a-part-is-repeated-after-a-spell-with-a-tracker.md) |
-| 19, W7 | Firmware saves a report twice after its flash destroys one | Fixed beside an urgent report: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
+| 19, W7 | Firmware saves a report twice after its flash destroys one | Open beside an urgent report, after a reboot: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
 | 20 | A repeat of a failed `send` saves its lines twice | Impossible, argued: new lines that are equal look the same ([848](bug-848-a-repeated-send-saves-lines-twice.md)) |
 | 21, W1 | Reads by date are short if every clock is slow at a restore | Fixed if the store has a later footprint: [650](bug-650-every-clock-is-slow-at-a-restore.md). Otherwise impossible, argued: a right restore at an earlier date looks the same |
 | 22, W2 | `status` says `healthy` after an election, though packets have been refused for 7 s | Fixed: [781](bug-781-status-missed-refusals-across-an-election.md). It was never reproduced, so only a unit test shows that |
@@ -49,7 +49,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 27 | A limited reader's cursors skip the earlier reports of a vehicle that it is given | Fixed for `feed` and the sink: [923](bug-923-cursors-skipped-a-vehicle-that-was-added.md), [1290](bug-1290-fewer-shards-forgot-a-readers-vehicles.md). Open for a program that calls the API: [923](bug-923-cursors-skipped-a-vehicle-that-was-added.md) |
 | W5 | After undeclared snapshots a cancelled command can run. After a restore one stays `received` | The first is impossible, argued: as in row 7, nothing shows that the disks went back. The second is no bug, argued: the vehicle forgot its result once that was saved, so `received` is all that anyone knows |
 | W8 | After a restore, a vehicle that only a given-up child knew is unknown | Impossible, argued: no source has its session. `restore` says so |
-| W9 | The table is short in a group that 0.1.0 restored in place, if backups are unreadable | Not yet tried |
+| W9 | The table is short in a group that 0.1.0 restored in place, if backups are unreadable | Impossible, argued: with no readable backup the keeper cannot see the restore. Its round fails, which is shown |
 | W10 | A sole survivor whose clock was slow only within a pause dates reports early | Impossible, argued: it looks like a step of the wall clock ([299](bug-299-a-sole-survivor-spread-a-slow-date.md)) |
 | W11 | `made_ms` is late if a vehicle's clock starts again at each boot | Impossible, argued: no clock ran while it was off |
 | W12 | `enroll` succeeds with useless credentials when it cannot see a block | Fixed: [1572](bug-1572-enroll-missed-an-unlisted-block.md). Impossible offline, argued: nothing in its reach knows. `register` then fails and names the vehicle, shown |
@@ -62,7 +62,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 31, H2 | After a squeeze on narrow uplinks, control leaders are ejected in turn | Open: [107](bug-107-three-overloads-outlast-their-causes.md) |
 | 32, H1 | Acks collapse on links with a short buffer | Open: [681](bug-681-stripes-overflow-a-very-short-buffer.md) |
 | 33, H3 | Large reads hold up fresh reports on narrow links | Fixed but for a link that narrows amid heavy reading, which is open: [590](bug-590-fresh-reports-wait-in-some-floods.md) |
-| H4 | Syncs that vary slow a backlog down (also in 33) | Open: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
+| H4 | Syncs that vary slow a backlog down (also in 33) | Fixed in a quiet group, and open with tiny flushes: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
 | 34 | One storm in 1,000 fails, and two seeds were never traced | Fixed for seed 605559: [940](bug-940-no-ack-for-9-s-after-a-storm.md). Seed 604945 is [590](bug-590-fresh-reports-wait-in-some-floods.md), shown at b816d14c: with reads stopped during its flood the worst wait is 0.2 s, and with reads but no backlog it is still 2.9 s |
 | 35 | A radio with a round trip over 10 s is never acknowledged | Fixed for reports. Open for commands, renumbering and some urgent reports: [847](bug-847-a-slow-radio-was-never-acknowledged.md) |
 | 36 | No replica can join a shard of several million vehicles | Fixed: [1578](bug-1578-a-very-large-shard-took-no-replica.md) |
@@ -130,7 +130,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | O11 | Nineteen promises have not been checked from outside | No bug in itself. [The audit](../testing/audit/promises.md) says which still have only the project's own tests |
 | | **Failures that were never explained** | |
 | U1 | Three slices of a run were told that a range of nonces was granted twice | No bug in the servers, shown: [the judge raises that alarm on a sound slice](nonces-in-one-slice.md). The first run's records are gone |
-| U2 | A restore's case lost its last report once in 17 runs | Not yet tried |
+| U2 | A restore's case lost its last report once in 17 runs | It did not recur in 36 runs under load. Its cause is unknown |
 | U3 | A backlog stayed at its floor for 34 s | Not yet tried. It breaks P182, argued |
 | U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | Not yet tried. The second breaks P210, argued |
 | U5 | One slow disk began a minute of stalled leaders | Not yet tried. It breaks P182, argued |

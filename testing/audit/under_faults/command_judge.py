@@ -201,7 +201,8 @@ class CommandJudge:
         for earlier in self.known(command, e):
             if earlier not in ENDED and state != "missing" and self.may_be_held(command, e):
                 continue  # A release queues it again, since the vehicle may have a new tracker.
-            if state == "done" and earlier in NEVER_OFFERED - {"cancelled"} and self.h(e):
+            is_revived = state == "done" and earlier in NEVER_OFFERED - {"cancelled"}
+            if is_revived and self.h(e) and self.may_have_lost_its_letter(command, e):
                 continue  # It may be a repeat of one that the restore lost. `check_never_offered` judges that.
             if state != earlier and state not in BECOMES.get(earlier, ()):
                 return self.fail(promise, e, f"van{command.v}'s {command.id} was {earlier}, and is {state}")

@@ -2,7 +2,8 @@
 `unsafe-recover --history`. The group must not prove to the van that the report is saved, or the van erases the only copy.
 
 With --restore the group is also restored before the van returns. With --control the store loses nothing.
-With --released (bug 1743), release 0.2.0 gives up files of the servers' instead, and today's restores that group."""
+With --released (bug 1743), release 0.2.0 gives up files of the servers' instead, and today's restores that group.
+With --unfinalised, today's servers give up those files in a group that is still on version 2."""
 
 import glob
 import os
@@ -13,7 +14,8 @@ from previous_release import previous
 from restore_rig import wait_for
 from sources_rig import CONTROL, Group, say, send_and_miss_the_acks
 
-RELEASED = "--released" in sys.argv
+UNFINALISED = "--unfinalised" in sys.argv
+RELEASED = "--released" in sys.argv or UNFINALISED
 group = Group([1] * 5, binary=previous(release="0.2.0") if RELEASED else BINARY).found()
 group.enroll("van")
 next(send_and_miss_the_acks(group, "van", held := noise(1, 900)))
@@ -23,12 +25,15 @@ if RELEASED:
     group.stop()
     for it in pieces_in(f"{group.root}/data*/shards/0"):
         os.remove(it)
+    if UNFINALISED:
+        group.binary = BINARY
     group.start(1, 2, 3, 4, 5)
     wait_for(
         "the files to be given up", lambda: group.run("unsafe-recover", "--history", "--yes").returncode == 0
     )
     group.binary = BINARY
-    group.must_restore("--revoked", "/dev/null")
+    if not UNFINALISED:
+        group.must_restore("--revoked", "/dev/null")
 else:
     group.with_archive("1s").await_archived()
 if not CONTROL and not RELEASED:
