@@ -3,7 +3,7 @@ before it saves anything. A restore that is given a snapshot of a lost server mu
 
 alone: the snapshot is the only disk, so only the store knows of the recovery.
 reported, commanded: the recovered group has saved reports, or a command. The restore must keep those, say that it leaves the
-snapshot's reports out, and not advise wiping it."""
+snapshot's reports out, and not advise wiping it. With `all` it must keep them too."""
 
 import random
 import sys
@@ -27,7 +27,7 @@ for site in "s1", "s2", "s3":
     group.add(site)
 need(recovery.wait(900) == 0, "the unsafe recovery")
 has_gone_on = bool({"reported", "commanded"} & set(sys.argv))
-if has_gone_on:
+if has_gone_on and "all" not in sys.argv:
     group.sent = shared
 if "reported" in sys.argv:
     for van in group.vans:
