@@ -16,6 +16,7 @@ pub(crate) struct ForeignErasure {
     /// All before this position came first, whatever our clocks said then.
     pub shared_until: GroupTime,
     pub reach: Reach,
+    means_reports: bool,
 }
 
 /// Whether it also means earlier reports that only our history has.
@@ -41,6 +42,7 @@ impl ForeignErasure {
             lost_at: GroupTime(u64::MAX),
             shared_until: erasure.at,
             reach,
+            means_reports: true,
         })
     }
 
@@ -89,19 +91,33 @@ impl ForeignErasure {
 
     /// The position in `ours` from which it means nothing.
     pub fn ends_at(&self, ours: &State) -> GroupTime {
+        if !self.means_reports {
+            return GroupTime(0);
+        }
         (ours.calendar.first_dated(self.before, self.shared_until)).min(self.lost_at)
     }
 
     /// For a child that began after that history was left, whose parent answers for the reports.
     pub fn only_of_mail(self) -> Self {
-        let lost_at = GroupTime(0);
-        Self { lost_at, ..self }
+        Self {
+            means_reports: false,
+            ..self
+        }
     }
 
-    pub fn mail(&self) -> MailBound {
+    /// What it took from the letters that both histories had, and what it means of those that only ours has.
+    pub fn mail(&self) -> [MailBound; 2] {
         let asked =
             Some(self.erasure.mail_before).filter(|it| it.0 > 1 && self.reach != Reach::All);
-        MailBound::before(asked.map_or(self.before, |it| it.min(self.before)))
+        let shared = MailBound {
+            before: self.erasure.mail_before,
+            until: self.erasure.at.min(self.shared_until).min(self.lost_at),
+        };
+        let ours = MailBound {
+            before: asked.map_or(self.before, |it| it.min(self.before)),
+            until: self.lost_at,
+        };
+        [shared, ours]
     }
 
     /// How one is recorded once it has been put into our numbers. It was asked for at no position of ours.

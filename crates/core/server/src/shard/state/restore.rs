@@ -214,7 +214,9 @@ impl Restored {
     pub fn erase_as(&mut self, foreign: &ForeignErasure, below: u64) {
         let session = foreign.erasure.session;
         self.erase_only_reports(session, below);
-        self.state.erase_mail(session, foreign.mail());
+        for bound in foreign.mail() {
+            self.state.erase_mail(session, bound);
+        }
     }
 
     pub fn erase_only_reports(&mut self, session: SessionId, below: u64) {

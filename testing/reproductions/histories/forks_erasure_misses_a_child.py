@@ -1,0 +1,55 @@
+"""Bug 1802, the rest of 1641. After cold snapshots, a shard splits and a van reports. The disks then go
+back to the snapshots unnoticed, and the van is erased and reports once more. A restore is given both
+sides, and keeps the first. It must not serve the van's reports from before the erasure, but does so for
+those in the child.
+
+With --control there is no split. With `silent`, the van makes no report after its erasure, which holds
+too."""
+
+import shutil
+import sys
+
+from group import cannot_tell, need, verdict
+from https import call
+from sources_rig import CONTROL, say
+from survivors_rig import Survivors
+
+
+def term():
+    return call(group, 1, "admin", "GET", "/v1/status")[1]["logs"][1][1]["replica"]["term"]
+
+
+def report(name, *lines):
+    need(group.report(name, lines, patience=90), "acks")
+
+
+group = Survivors()
+group.enroll("witness")
+group.take_cold_copy(snapshot=True)
+if not CONTROL:
+    group.must("split", 0)
+    group.await_health()
+report("van", "private1", "private2")
+report("witness", "first")
+# A restore keeps the side with the later term.
+beyond = term() + 4
+while term() <= beyond:
+    group.stop()
+    group.start(*group.copied)
+    group.await_health()
+group.stop()
+first = [shutil.copytree(group.data(it), f"{group.root}/first{it}") for it in group.copied]
+group.start(*group.copied)
+group.return_to_cold_copy()
+group.await_health()
+report("van", "private3")
+group.must("erase", "van", "--yes")
+if "silent" not in sys.argv:
+    report("van", "later")
+report("witness", "second")
+group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
+if group.query("witness", "--skip-lost")[0] != ["first"]:
+    cannot_tell("extra elections made the restore keep the other side")
+say(group, "inspect", "--left-behind", f"{group.former}/data1")
+left = group.query("van", "--skip-lost")
+verdict(left != ([], 0), f"the erased van has {left}")
