@@ -487,7 +487,8 @@ fn a_roll_from_a_backup_keeps_what_was_issued_replaced_and_revoked_since() {
 #[test]
 fn a_roll_takes_the_group_back_from_a_thief_who_has_replaced_every_key() {
     let group = running();
-    copy(&group, "wrenfield-group", "stolen");
+    fs::create_dir(group.shell.path("stolen")).unwrap();
+    copy(&group, "wrenfield-group/authority", "stolen/authority");
     let thief = Authority::open(group.shell.path("stolen")).unwrap();
     let servers = INITIAL_VOTERS.map(|id| api::Identity::Server(ServerId(id)));
     for holder in servers
