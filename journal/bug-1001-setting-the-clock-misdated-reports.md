@@ -1,6 +1,6 @@
 # Bug 1001: a clock that was set forward misdated the reports that waited
 
-Status: fixed. Found by a tester of clients.
+Status: fixed in part. Found by a tester of clients.
 
 The Rust client dated reports by the wall clock, since that runs through sleeps and restarts. When NTP set it forward, every report in the outbox became that much older.
 

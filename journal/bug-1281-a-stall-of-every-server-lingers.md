@@ -33,4 +33,5 @@ To ask back fewer from the first refusal made others wait up to 1.6 s at the sta
 A loop that is four fifths busy has a slow second now and then, by chance. Even on even routes, a second's p99 is 230 to 301 ms in this test, against its limit of 300.
 To ping at every tick while cut off did not bring servers back closer together. To hold them all out until one moment would, but every stall would then be longer.
 
-`known_issue_1281_a_fleet_that_seldom_reports_recovers_from_a_stall_of_every_server` has the first test's workload and limits, on as many seeds as it takes to fail.
+`known_issue_1281_a_fleet_that_seldom_reports_recovers_from_a_stall_of_every_server` has the first test's workload and limits, on as many seeds as it takes to fail. It excuses none, and 2 of the first 10 fail, with seconds of 304 and 339 ms.
+Two ordinary tests keep that from growing worse. One has the limits that first did so: on seed 1, the last second is normal and all is acknowledged within 1 s. The other lets at most 3 of those 10 be late.

@@ -28,4 +28,5 @@ Others' waits in the first two seconds fell from 0.80 to 0.56 s on average. `bac
 On seed 33's routes, eight runs took 23 to 32 s, against 25 to 34 before. No setting that we tried kept both bounds on all eight, since backlogs gain only what fresh reports lose.
 
 `known_issue_1282_every_surge_keeps_to_its_bounds` has the first test's bounds and all 64 draws of routes, which are now recorded so that other changes do not draw again.
-It runs each with vehicles that give no age too, as those of 0.1.0 do. Those took about a second longer.
+`surges_that_the_loops_have_room_for_keep_to_their_bounds` again excuses only routes 33 and 39, and passes since [bug 1562](bug-1562-some-refusals-name-no-wait.md) was fixed. Other seeds on route 33 still miss a bound.
+Both run each with vehicles that give no age too, as those of 0.1.0 do. Those took about a second longer.

@@ -1,6 +1,6 @@
 # Bug 1344: a report that has been given up is acknowledged
 
-Status: fixed, on group version 3. Found by a tester of the fix of bug 873.
+Status: fixed in part, on group version 3. Found by a tester of the fix of bug 873.
 
 A van missed the ack of a saved report, and was parked. The store lost that object, and the operator gave it up with `unsafe-recover --history`. The group then proved to the van that the report was saved, and the van erased the only copy.
 
@@ -22,5 +22,13 @@ If it holds no report that may be lost, the session keeps its hash. Otherwise a 
 Firmware of 0.1.0 gives no position, and nor does a gateway that only asks, so those are always renumbered.
 
 Earlier releases cannot apply the new record. So a loss from before an upgrade is noted when that is finalised.
+
+**A child that had no leader** acknowledged such a report before its parent had told it of the loss. Each new leader of a child now asks its parent, which first asks its own.
+Until the answer comes, it refuses the sessions whose last report is an ancestor's. So a van that has been silent since a split waits while that ancestor has no quorum. An ancestor that has been given up is not waited for.
+
+The first attempt waited for at most 5 s. It kept the report if the parent was silent for 2 s, and lost it if for 40 s.
+
+**Left.** A leader that has had its answer, and is then cut off from its parent, does not hear of a later loss. `unsafe-recover --history` does not end until it has.
+To have the parent wait before it gives anything up would save no report, since the bytes are gone by then.
 
 **Tests.** The simulation's `held_reports.rs`, `sources/held_report_that_was_given_up.py`, and for gateways `sources/held_part_that_was_given_up.py`.

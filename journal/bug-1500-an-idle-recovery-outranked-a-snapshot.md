@@ -1,6 +1,6 @@
 # Bug 1500: an unsafe recovery that had saved nothing outranked a snapshot with more
 
-Status: fixed. Found by a tester of the fix of [bug 1221](bug-1221-an-unfinished-recovery-outranked-later-disks.md).
+Status: fixed, unless the two histories disagree. Found by a tester of the fix of [bug 1221](bug-1221-an-unfinished-recovery-outranked-later-disks.md).
 
 An unsafe recovery gave up 18 of 36 reports, and got a third server. The group was lost before it saved anything. A restore was given a snapshot that had all 36. It kept 18, named no loss, and advised wiping the snapshot.
 
@@ -11,6 +11,9 @@ Whenever some source has reports of another history than the base, `restore` say
 
 A session has one report under each number, so a restore can keep only one of two histories that have both gone on. It prefers the recovered one, since the root key has accepted the other's loss.
 
-To add the snapshot's reports to the recovered log would also serve one that had taken only a command since. We did not build that. An erasure since the cut, or a child that has given those numbers out again, would each need a rule of its own.
+**Second fix.** One command since the recovery still cost the 18 reports. The snapshot now *joins* such a log: it takes on its new vehicles, keys, revocations and mailboxes.
+The result is then checked against the list of facts, and is used only if it lacks nothing that either has. So a case with no rule of its own falls back to the recovered log, and to naming the loss.
+
+**Left.** That happens if the recovered log has saved a report, an alarm or an erasure, has split or archived more, or if both have changed one vehicle's key or mail. With reports on both sides, 48 of 66 are kept, and no restore can give both under their numbers.
 
 **Test.** `sources/snapshot_beside_a_finished_recovery.py`.

@@ -12,6 +12,8 @@ Only the first of these was built.
 | Option | Why not |
 |---|---|
 | [Bind a session to the first key that connects](bug-1576-bind-the-first-key.patch) | The test then passes. But when the other vehicle connected first, the query gave only that one's reports. And by reading, after a restore that has lost a vehicle's registration, its replaced tracker could take the session, and `register` could not take it back |
+| The same, but let `register` take a bound session over | The loser of the two names would then be registered over the winner's reports, which is this bug again |
+| Have the key or the signature carry more bits of the name's hash | Each bit doubles the work of an enrolment, and no certificate in the field has them |
 | Serve only registered vehicles | Vehicles that are in the field unregistered would stop |
 | Put the whole hash in the certificate | It changes the hello, and so every vehicle's firmware. This is the only whole fix |
 

@@ -1,6 +1,6 @@
 # Bug 1609: a spell of erased reads that outlasted a reset repeated a finished command
 
-Status: fixed. Found by a tester of clients and connectors.
+Status: fixed for three slots or more, and shown to have no fix for two. Found by a tester of clients and connectors.
 
 **How it showed.** The inbox's chip began to read as erased as `finish` wrote its second copy, and did so through a reset. The command was handed over again. The tester's fuzzer saw it with four slots too.
 
@@ -12,6 +12,15 @@ To have `finish` fail without its second copy was rejected. With one dead slot o
 
 **What cannot be fixed.** With two slots, a power cut in a save leaves one record, in either slot. If the chip then reads as erased, and yet erases, it cannot be told from a new one, and whichever slot is tried may be that one. The group has every finished command's result by then, so only a restore or a stolen server would offer one again. Three slots leave two unexposed, and the firmware's guide says so. A write to the unused end of a slot would need no erasure, but its repeat would break the promise of `Flash::write` that the range is erased.
 
+Four more ways were weighed for two slots, and none was built:
+
+| Option | Why not |
+|---|---|
+| Require three | Firmware that gives the 8 KiB which 0.2.0 asks for would take no commands after an update |
+| Save in another order | Each slot must be erased in the end, and the other then has the only record |
+| Probe an unused end only once in each boot | A spell through two boots writes it twice. Nor does it help if the chip reads as zeros or junk, as a new one may |
+| Copy a lone record at the next boot | The spell may begin with that boot. And a misread of one slot would then erase the newest record |
+
 **Cost.** At times a fifth erasure for one command, on two slots. The format is unchanged.
 
-**Tests.** `inbox::no_spell_that_begins_in_a_save_and_outlasts_a_reset_repeats_a_finished_command` and `inbox::a_finished_command_that_has_no_second_copy_outlasts_a_spell`, on two to five slots.
+**Tests.** `inbox::no_spell_that_begins_in_a_save_and_outlasts_a_reset_repeats_a_finished_command` and `inbox::a_finished_command_that_has_no_second_copy_outlasts_a_spell`, on two to five slots. `inbox::three_slots_outlast_a_power_cut_and_then_a_spell` cuts the power throughout the next six saves, and `inbox::known_issue_1609_...` does the same on two.

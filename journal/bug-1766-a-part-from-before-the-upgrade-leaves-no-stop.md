@@ -1,9 +1,11 @@
-# Bug 1766: a part that 0.2.0 saved is saved again after a spell with a tracker
+# Bug 1766: a part that 0.2.0 saved was saved again after a spell with a tracker
 
-Status: open. Found by a tester of the fixes.
+Status: fixed. Found by a tester of the fixes.
 
-A gateway's session that was last written by 0.2.0 lacks the mark of bug 1366, so it leaves no stop if it is taken away before that gateway's next call.
+A gateway's session that was last written by 0.2.0 lacks the mark of bug 1366, so it left no stop if it was taken away before that gateway's next call.
 
-Not yet tried: leave a stop for every key that has been used. Replaced trackers would then count against the limit of stops.
+Nothing in such a session tells it from a tracker's. So every key that has been used now leaves a stop, and the mark only decides which stop a full shard forgets: an unmarked one goes first. Replaced trackers therefore displace no stop that was kept before.
 
-The test, which is expected to fail, is `gateways/part_from_before_the_upgrade.py`.
+Each replaced tracker now takes up to 80 bytes of its shard's checkpoints, within the same limit of 32,768 stops.
+
+The tests are `gateways/part_from_before_the_upgrade.py` and `replaced_trackers_displace_no_gateways_stop`.

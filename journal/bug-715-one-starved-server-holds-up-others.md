@@ -69,7 +69,7 @@ With waits of up to 70 ms it leaves after 3.75 s, and stays out. Without the rul
 On later code, eight backlogs took 9.3 to 10.5 s with that server starved, and four took 9.5 to 10.8 s with it dead.
 
 **Fresh reports can still wait for over 500 ms for a second.** The test of backlogs failed once with 584 ms, and has passed since other changes to credit came in. In those eight runs the worst was 376 ms.
-But one of the four with a dead server reached 541 ms, at the sibling that had all of its site's vehicles. So it does not need a starved server, and we did not trace it. Keeping leads away from that sibling changed nothing.
+But one of the four with a dead server reached 541 ms, at the sibling that had all of its site's vehicles. So it does not need a starved server, and we did not trace it. Keeping leads away from that sibling changed nothing. It was [bug 1981](bug-1981-backlogs-swamp-a-dead-servers-sibling.md).
 
 Ten real servers took 30,000 reports a second, in development builds on a machine whose load was 60 to 90. One was stopped and resumed for 80 s. Each row is one run, and each passed every check.
 

@@ -1,6 +1,6 @@
 # Bug 731: syncs that vary pass for lag
 
-Status: open. Found by the storms, while [pacing credit](pacing-credit.md#floods-in-the-storms). It costs time only, and only to a backlog.
+Status: fixed, except on a disk that is always flushing. Found by the storms, while [pacing credit](pacing-credit.md#floods-in-the-storms). It costs time only, and only to a backlog.
 
 Credit takes whatever a round trip has beyond the least as lag. If syncs take anything from 1 to 60 ms, the usual round trip is about a target longer than the least, with no queue at all.
 A lone backlog of 4,000 reports then took three to six times as long as it does if *every* sync takes 60 ms.
@@ -31,7 +31,7 @@ With the patch, 24 floods of 26 in the storms met their first bound, which went 
 
 ## The second attempt
 
-Every server already tells its neighbours how long its last sync took. With [this patch](bug-731-take-off-the-last-sync.patch), a leader takes that off the follower's lag, up to 60 ms. So quick disks are excused nothing, whatever their loops and links do.
+Every server already tells its neighbours how long its last sync took. A leader now takes that off the follower's lag, up to 60 ms. So quick disks are excused nothing, whatever their loops and links do.
 
 | The most that is taken off | Mean time to clear, on 8 seeds | On steady syncs |
 |---|---|---|
@@ -45,11 +45,12 @@ So nothing is taken off within 2 s of a flush on the leader's own disk.
 
 **The cost.** Where it is bulk that makes syncs long, fresh reports may wait 60 ms longer.
 
-**It is not applied.** With it, `backlogs_fill_links_of_any_size_and_fresh_reports_do_not_wait` used 49% of its widest links, and asks for half. We did not find whether the patch caused that, or only shifted the events.
+At first `backlogs_fill_links_of_any_size_and_fresh_reports_do_not_wait` then used 49% of its widest links, and asks for half. The change had only shifted its events: over six seeds it used 63% on average, against 64%.
+Its syncs are so quick that credit already takes their lag for none. So nothing is taken off for a sync of up to 10 ms, and all six seeds then gave the very figures that they had before.
 
-`known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick`, in `simulation/tests/flow.rs`, shows the bug.
+`a_backlog_is_no_slower_because_some_syncs_are_quick`, in `simulation/tests/flow.rs`, shows the bug. Without the fix its eight seeds take 424 s in all, against 101 on steady syncs.
 
-## What the patch leaves
+## What is left
 
 A disk that is always flushing is as before. `known_issue_731_a_flood_clears_in_ten_times_what_its_links_need`, in `simulation/tests/storms.rs`, holds such a group to the storms' first bound.
 

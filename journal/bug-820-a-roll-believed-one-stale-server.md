@@ -1,6 +1,6 @@
 # Bug 820: a roll believed one stale server, and `recover` then deleted a shard
 
-Status: fixed, with bugs 821 and 822, which have the same cause. Found by testers of operators' tools and of untried leads.
+Status: fixed in part, with bugs 821 and 822, which have the same cause. Found by testers of operators' tools and of untried leads.
 
 `root roll` was run while only an empty or stale server answered. A new root's statements replace the old one's everywhere, so the group lost whatever that server lacked: an added site's claim (820), a revocation and the archive (821),
 or the count of unsafe recoveries (822). With no claim, the site's shard stopped. `recover` left it out of the layout, and every server deleted its acknowledged reports.

@@ -1,6 +1,6 @@
 # Bug 831: a revoked admin removed a server, through one that was cut off
 
-Status: fixed. Found by a tester of untried leads.
+Status: fixed in part. Found by a tester of untried leads.
 
 A removal needs no quorum. A server that was cut off during a revocation took one from that admin, and it spread when the link healed.
 

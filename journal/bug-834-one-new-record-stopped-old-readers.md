@@ -1,6 +1,6 @@
 # Bug 834: one sender's credential, or one zone, stopped the readers of 0.1.0
 
-Status: fixed. Found by a tester of operators' tools.
+Status: fixed in part. Found by a tester of operators' tools.
 
 The client of 0.1.0 refuses a directory with a role, a limit or a zone that it does not know. Its `feed`, `export` and `vehicles` all read the directory, so one such record stopped them for good.
 

@@ -1,6 +1,6 @@
 # Bug 847: a radio whose round trip is over 10 s was never acknowledged
 
-Status: fixed. Found by a tester of known limits.
+Status: fixed in part. Found by a tester of known limits.
 
 A vehicle ignores an ack that comes over 10 s after its packet, which is what ends an old key (bug 97). Bug 127 held that nothing could be done. But a leader withholds a hello's verdict until the position in it
 has committed, just as it does an ack's, and no ack key can forge a welcome.

@@ -1,6 +1,6 @@
 # Bug 885: `bootstrap` never saw a rival that was restored first
 
-Status: fixed. Found by a tester of the ways back.
+Status: fixed in part. Found by a tester of the ways back.
 
 One group was restored twice into one store, and both were bootstrapped in that order. Both served. The guard counted only groups whose key was no older than ours, and each restore dates its key by the clock.
 It also saw no rival until that had a backup (bug 757), and `up` skipped it.

@@ -1,6 +1,6 @@
 # Bug 887: the root key took vehicles back to the old group
 
-Status: fixed. Found by a tester of the ways back.
+Status: fixed in part. Found by a tester of the ways back.
 
 After a restore, `rekey --fresh` with the old `--dir` gave the old group a later key than the new one's. A van that met the old group then trusted only that. Nothing but a line in the guide guarded this.
 

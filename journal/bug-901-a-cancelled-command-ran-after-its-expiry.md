@@ -1,6 +1,6 @@
 # Bug 901: a cancelled command ran if it was repeated after its expiry
 
-Status: fixed. Found by a tester of commands to vehicles.
+Status: fixed, except for a repeat with new dates beyond a key's limits. Found by a tester of commands to vehicles.
 
 **How it showed.** A command was cancelled, expired, and was pushed out by 40 others. A repeat was then carried out.
 
@@ -10,4 +10,6 @@ Status: fixed. Found by a tester of commands to vehicles.
 
 **What cannot be fixed.** A repeat that is signed anew differs from a new command only in its id, which is a hash of any key. To refuse every such repeat for ever, a mailbox must keep every id, or else refuse new commands. So a key has the limits that the guide gives. A copy with its first signature is refused at any age, by its date of issue or its expiry.
 
-**Test.** `commands::a_cancelled_command_is_not_taken_again_after_its_expiry` in the simulation.
+`command send` therefore [repeats the first dates](commands-that-a-restore-lost.md), which leaves only senders that have not kept them.
+
+**Tests.** `mailboxes/repeat_of_a_forgotten_key.py`, and `commands::a_cancelled_command_is_not_taken_again_after_its_expiry` in the simulation.

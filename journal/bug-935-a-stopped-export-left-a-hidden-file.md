@@ -1,6 +1,6 @@
 # Bug 935: a stopped `export` left reports in a hidden file
 
-Status: fixed. Found by a tester.
+Status: fixed in part. Found by a tester.
 
 A signal ends the process without dropping its temporary file. `AtomicFile` now uses `O_TMPFILE`, so the file has no name until it is complete. That covers SIGKILL too, and files of keys.
 To replace a file it needs a hidden name for the moment before the rename. The first try synced in that moment, and the tester's script still caught it.

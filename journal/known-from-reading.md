@@ -3,7 +3,7 @@
 Two readings of release 0.2.0 (b816d14c) listed 158 possible faults, and ran nothing. Items 1 to 63 are warnings in its guides and messages that stood in for a fix.
 The lettered items are what this journal had left open, accepted or unexplained. The table says what became of each, with items that are the same thing in one row.
 
-**16 items are not yet tried, and 20 more are in rows with a part that is not.** Most of the first are stalls that lose nothing. A number such as P34 is one of [the promises](../testing/audit/promises.md).
+**3 items are not yet tried, and 20 more are in rows with a part that is not.** The drills ran on one machine, with disks in memory, so a fault that did not recur may still be real. A number such as P34 is one of [the promises](../testing/audit/promises.md).
 
 - *Fixed* and *open* give the bug, whose entry has the evidence. Some fixes take effect only once an upgrade is finalised.
 - *Impossible* means that the fault stays and has no safe fix. That and *no bug* are either *shown*, by a model or a run, or only *argued*.
@@ -21,7 +21,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 6, L4 | A restore loses a damaged object whole, and mends nothing before a purged one | Fixed: [1220](bug-1220-a-restore-lost-a-damaged-objects-sound-pages.md). The second half has no test of its own |
 | L5 | A restore drops a last batch that under three very old snapshots have | Impossible, argued: no source says that it was committed ([603](bug-603-a-later-disk-costs-the-last-entry.md)) |
 | 7, L8, S3 | Every disk goes back to a snapshot unnoticed, which undoes reports, revocations and erasures | Impossible with no store or no later footprint, argued: a power cut leaves the same ([367](bug-367-undeclared-snapshots-were-not-flagged.md)) |
-| 8, L9, L10 | Two disks are lost and a third goes back, or old copies revive former voters | Impossible with no store, shown by the quorum model (`ThreeMayBeLost`, `AnyCopyMayBeRestored`). Not yet tried: asking the store at each reboot, and a fork that outranks the rightful log |
+| 8, L9, L10 | Two disks are lost and a third goes back, or old copies revive former voters | Impossible with no store, shown by the quorum model (`ThreeMayBeLost`, `AnyCopyMayBeRestored`). Fixed for the first if the store has a later footprint: [1980](bug-1980-a-later-footprint-was-ignored-without-a-blackout.md). Not yet tried: a fork that outranks the rightful log |
 | 9 | A former voter and two others lose their disks just after a move | Impossible, argued: three pieces of five are gone |
 | 10 | A server starts without its disk, and hides erased bytes | Fixed from group version 3: [894](bug-894-a-server-without-its-disk-hides-erased-bytes.md). Fixed for a change before that: [1463](bug-1463-a-change-of-disk-before-finalising-is-missed.md). It still joins on the empty folder |
 | 11 | A server that is resumed from a snapshot of its memory counts at once | Impossible from what servers see, argued: to it, and to peers that have not heard from it since the snapshot, it has only been paused. Not yet tried: heeding a hypervisor's signal, which needs virtual machines to test |
@@ -38,12 +38,12 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 16, W4 | A done or cancelled command runs when it is sent again under its `--key` | Fixed within a key's limits: [900](bug-900-a-repeat-ran-a-done-command-again.md), [1260](bug-1260-replaced-settings-pushed-out-spent-ids.md). Open beyond them: [901](bug-901-a-cancelled-command-ran-after-its-expiry.md) |
 | 17, W6 | The bridge saves MQTT messages twice after a kill | Impossible at QoS 1, argued: a message has no lasting identity. Not yet tried: QoS 2 |
 | 18 | A gateway's part is saved twice if its answer is lost while the vehicle goes to a tracker and back (also in W6) | Fixed: [1366](bug-1366-a-part-is-repeated-after-a-spell-with-a-tracker.md) |
-| 19, W7 | Firmware saves a report twice after its flash destroys one | Open beside an urgent report, after a reboot: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
+| 19, W7 | Firmware saves a report twice after its flash destroys one | Open beside an urgent report, after two reboots: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
 | 20 | A repeat of a failed `send` saves its lines twice | Impossible, argued: new lines that are equal look the same ([848](bug-848-a-repeated-send-saves-lines-twice.md)) |
 | 21, W1 | Reads by date are short if every clock is slow at a restore | Fixed if the store has a later footprint: [650](bug-650-every-clock-is-slow-at-a-restore.md). Otherwise impossible, argued: a right restore at an earlier date looks the same |
 | 22, W2 | `status` says `healthy` after an election, though packets have been refused for 7 s | Fixed: [781](bug-781-status-missed-refusals-across-an-election.md). It was never reproduced, so only a unit test shows that |
 | 23 | A server that cannot reach some peers looks healthy, and its vehicles stall | Fixed: [810](bug-810-a-server-with-missing-paths-looked-healthy.md) |
-| 24 | `healthy` covers neither a disk that would hang nor rot in the archive | No bug, argued: the guide says what it covers, and rot gives an error. Not yet tried: scrubbing the archive, which would be a new feature |
+| 24 | `healthy` covers neither a disk that would hang nor rot in the archive | No bug, argued: the guide says what it covers, and rot gives an error. Shown once: a flipped bit failed the query, and `status` named the object. Not yet tried: scrubbing the archive, which would be a new feature |
 | 25 | Nothing notices that a feed, a sink or a table's keeper has stopped | No bug, argued: nothing promises to watch them. A reader that comes too late is refused (P109), and a purge that waits raises an alert (P115) |
 | 26 | The sink repeats or skips reports when it must begin again | Fixed for a deleted topic of cursors: [929](bug-929-a-sink-without-cursors-repeated-every-report.md), [1322](bug-1322-a-running-sink-repeated-every-report.md). No bug after a restore or an expiry, argued: it stops and says why (P102), and repeats or skips only when given a flag that says so |
 | 27 | A limited reader's cursors skip the earlier reports of a vehicle that it is given | Fixed for `feed` and the sink: [923](bug-923-cursors-skipped-a-vehicle-that-was-added.md), [1290](bug-1290-fewer-shards-forgot-a-readers-vehicles.md). Open for a program that calls the API: [923](bug-923-cursors-skipped-a-vehicle-that-was-added.md) |
@@ -58,11 +58,11 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | | **Stops and stalls** | |
 | 28, H5 | A shard stops if two voters fail just as a third returns | Impossible to fix safely on five servers, shown by the quorum model: a reboot would look like a loss ([813](bug-813-two-fail-as-a-third-returns.md)) |
 | 29, H7 | After a blackout, a shard waits until it can write to its store | No bug, argued: to go on would let snapshots pass unnoticed |
-| 30, H6 | After reboots, a shard waits for a voter that died with the power | Impossible unless it was marked away, shown by the same model. Not yet tried: two absent voters, or a hung disk |
+| 30, H6 | After reboots, a shard waits for a voter that died with the power | Impossible unless it was marked away, shown by the same model. Shown for two absent voters, and for a hung disk: the shard waits, `status` names them, and their return or removal ends it with nothing lost. For the hung disk, some of its advice wrongly blames the network |
 | 31, H2 | After a squeeze on narrow uplinks, control leaders are ejected in turn | Open: [107](bug-107-three-overloads-outlast-their-causes.md) |
 | 32, H1 | Acks collapse on links with a short buffer | Open: [681](bug-681-stripes-overflow-a-very-short-buffer.md) |
 | 33, H3 | Large reads hold up fresh reports on narrow links | Fixed but for a link that narrows amid heavy reading, which is open: [590](bug-590-fresh-reports-wait-in-some-floods.md) |
-| H4 | Syncs that vary slow a backlog down (also in 33) | Open: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
+| H4 | Syncs that vary slow a backlog down (also in 33) | Fixed, but open on a disk that is always flushing: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
 | 34 | One storm in 1,000 fails, and two seeds were never traced | Fixed for seed 605559: [940](bug-940-no-ack-for-9-s-after-a-storm.md). Seed 604945 is [590](bug-590-fresh-reports-wait-in-some-floods.md), shown at b816d14c: with reads stopped during its flood the worst wait is 0.2 s, and with reads but no backlog it is still 2.9 s |
 | 35 | A radio with a round trip over 10 s is never acknowledged | Fixed for reports. Open for commands, renumbering and some urgent reports: [847](bug-847-a-slow-radio-was-never-acknowledged.md) |
 | 36 | No replica can join a shard of several million vehicles | Fixed: [1578](bug-1578-a-very-large-shard-took-no-replica.md) |
@@ -76,17 +76,17 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 44 | Queries of the archive time out once a low disk has dropped its cache | No bug, argued: a search keeps its findings from one try to the next (`reads/findings.rs`), so a query that is repeated ends. It only costs time |
 | H8, H9 | With syncs of over a second, waits reach 5 s, or 40 s after four restarts | No bug, argued: it breaks no promise, and only costs time. P303 and the limits give those waits |
 | H10 | No ack for 7 to 11 s if a server stops while two followers lag on lossy links | No bug, argued: the wait is mostly the link's own rate, and nothing is lost |
-| H11 | Acks stop when all shards flush together on too few cores | Not yet tried. It breaks P182, argued |
+| H11 | Acks stop when all shards flush together on too few cores | Open: [1960](bug-1960-flushes-crowd-out-a-loop.md) |
 | H12 | A split stops its shard's reports for 14 s on a narrow link | No bug, argued: P155 allows one slow ack, and nothing is lost |
-| H13 | Uploads and small answers take no credit, and can fill a link | Not yet tried. It breaks P210, argued, and the harm is unmeasured |
+| H13 | Uploads and small answers take no credit, and can fill a link | Small answers are fixed: [1961](bug-1961-small-answers-filled-a-link.md). So are most uploads: [1963](bug-1963-an-upload-fills-a-narrow-link.md) |
 | H14 | One move that is always invalid holds up all others | Disclaimed, argued: only a thief is known to cause it, and seeds and other changes go on ([710](bug-710-a-third-voter-in-a-site-wedged-the-control-group.md)) |
-| H15 | Two starved voters slow a shard's backlogs, and flap in the routes | Not yet tried. It may break P252 |
-| H16 | Queries are refused after a holder goes dark, or beside heavy reading | No bug, argued: reads may be refused with 503 (P183), and none is answered wrongly. Not yet tried: whether the first 5 to 7 s break P80 |
-| H17 | Packet loss between sites puts sound servers out of the routes | Not yet tried. It may break P274 |
+| H15 | Two starved voters slow a shard's backlogs, and flap in the routes | Shown in part, in one run: backlogs took 27 s against 16 s. Both servers left the routes within 4 s, and neither flapped |
+| H16 | Queries are refused after a holder goes dark, or beside heavy reading | No bug, argued: reads may be refused with 503 (P183), and none is answered wrongly. At a quarter of `reading-in-the-dark`'s load none of 51,424 queries failed. Not yet tried: whether the full load breaks P80 |
+| H17 | Packet loss between sites puts sound servers out of the routes | Shown: at 5% loss, `wan-loss` put one site's two servers out for 13 and 17 s, and acks went on. No bug, argued: their link was slow, which P274 does not excuse |
 | H18 | A poor radio passes for a crowd, so retries wait up to 8 s | No bug, argued: it breaks no promise, and only costs time. P346 allows those retries |
-| H19 | 0.1.0's firmware saves no backlog if every third packet is lost | Fixed in later firmware: [388](bug-388-a-pattern-of-losses-stopped-a-backlog.md). Not yet tried: a way for servers to help 0.1.0's |
-| H20 | A busy shard's flushes make a server refuse a quiet shard's backlogs | Open, and breaks P182. It was met in simulation, and has no test of its own |
-| H21 | A lost history's disk stops a group that 0.1.0 restored in place by a wrong clock | Not yet tried |
+| H19 | 0.1.0's firmware saves no backlog if every third packet is lost | Fixed in later firmware: [388](bug-388-a-pattern-of-losses-stopped-a-backlog.md). Shown against today's servers: 0.1.0 saved none of 60 reports, and today's `send` all. Not yet tried: a way for servers to help 0.1.0's |
+| H20 | A busy shard's flushes make a server refuse a quiet shard's backlogs | Fixed: [1962](bug-1962-a-busy-shard-shut-out-a-quiet-ones-backlog.md) |
+| H21 | A lost history's disk stops a group that 0.1.0 restored in place by a wrong clock | Shown with `--trust-clock` on a wrong clock, without which that restore is refused. The restored servers stop. With the right disk back they start with every report. Not yet tried: a fix, and a wrongly dated `root roll` |
 | | **Leaks, thieves and erasures** | |
 | 45, S1, S2 | Erased bytes outlast a purge in a repair's file or a damaged log | Fixed: [792](bug-792-a-late-repair-outlasts-a-purge.md), [794](bug-794-a-former-holder-keeps-a-damaged-log.md) |
 | 46, 47 | A plain `erase` forgets former stores, and a store that is used again is not purged | Fixed: [893](bug-893-erasures-forgot-stores-that-were-left.md) |
@@ -99,19 +99,19 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 53 | The record of admins' calls is dropped if the reader of standard error stalls | No bug, shown by `log_reader_stops.py`: as P264 says, 8,192 lines wait, and any more are counted. To wait for the reader was [408](bug-408-a-stalled-log-reader-hung-a-server.md) |
 | S4 | `erase --now` misses a store that only a lost history used | Fixed: [891](bug-891-a-restore-forgot-a-store-that-was-left.md), [1240](bug-1240-a-recovery-forgot-a-store-that-was-left.md), [1349](bug-1349-a-restore-forgot-unlisted-stores.md). A thief can still shorten the list of stores |
 | S6 | The API's purge says "done" though a holder that left and returned has the bytes | No bug, argued: the API says what a purge speaks for, and `erase --now` covers the rest ([704](bug-704-the-judge-of-purges-misses-a-return.md)). The simulation shows that it happens |
-| S8 | A stolen admin or server can destroy reports and turn the archive off | Disclaimed. Not yet tried: a restore from a bucket's earlier versions |
+| S8 | A stolen admin or server can destroy reports and turn the archive off | Disclaimed. Shown with a folder: a restore from an earlier copy of the store, with `--trust-earlier-backups`, gives erased reports back. Not yet tried: making that copy from a real bucket's versions |
 | S9 | A stolen leader names false versions, which `erase --now` destroys with the operator's key | Disclaimed, and the threat model now names it. Impossible while erasures need no root key, argued: the thief could order real ones that doom the same versions |
 | S10 | A stolen server can forge traffic, spoil copies and stop a log | Disclaimed |
 | S11 | A restore believes a thief's backup, if all else that it has is from before the cure | Impossible, argued: nothing shows the cure ([128](bug-128-stolen-backup-key-outlives-the-cure.md)) |
 | S13 | A revoked sender's key still commands vehicles through a stolen server | Disclaimed |
 | S14 | `revoke --unregistered` does not block a name whose id is not its first choice | Fixed: [1571](bug-1571-a-block-missed-a-later-choice-of-id.md) |
-| S15 | `root roll` drops what was signed after its survey | Fixed but for the time of one call, which is open: [820](bug-820-a-roll-believed-one-stale-server.md). Not yet tried: the like in `recover` |
+| S15 | `root roll` drops what was signed after its survey | Fixed but for the time of one call, which is open: [820](bug-820-a-roll-believed-one-stale-server.md). Fixed for `recover`: [1982](bug-1982-recover-drops-a-server-added-meanwhile.md) |
 | S16 | A resumed process, or three disks that go back, leave a small chance of a repeated nonce | Impossible, argued: a nonce has room for only 24 random bits ([386](bug-386-a-resumed-process-sealed-with-the-same-nonces.md)) |
 | S17 | A credential that is revoked on unmarked snapshots can be revoked in the real group too | Impossible, argued: the bytes are those of a real revocation ([322](bug-322-a-rehearsals-revocations-can-be-passed-on.md)) |
 | S19 | Two advisories on dependencies are ignored, and their check has met only a mock | No bug, argued: `protobuf` parses only what this server wrote in its own log, and the other advisory names no flaw. Not yet tried: the real database of advisories, which was out of reach |
 | | **Upgrades and smaller traps** | |
 | 54 | Upgraded servers from the example plan do not hear the anycast address | No bug of the upgrade, argued: they listen where they are told to, as under 0.1.0, and know of no anycast address until `init --update` |
-| 55 | A vehicle that goes back to 0.1.0 cannot read its outbox | Open, and shown to lose unacknowledged reports: [1577](bug-1577-the-first-release-drops-dated-reports.md) |
+| 55 | A vehicle that goes back to 0.1.0 cannot read its outbox | Fixed: [1577](bug-1577-the-first-release-drops-dated-reports.md) |
 | 56 | A server goes back as the upgrade is finalised, or is upgraded amid a restore in place | Fixed for the first, which is now replaced: [1201](bug-1201-an-outdated-server-was-never-replaced.md). The second is no bug, shown by `unfinished_restore_in_place.py`: the server refuses, and names a way on that gives back every report |
 | 57 | Finalising moves two replicas in five unasked | No bug, argued: P446 says so, and replicas move while reports go on (P400) |
 | 59 | A retry of `enroll --replace` ends the key that the first try wrote | Fixed: [832](bug-832-a-repeated-replacement-ended-a-fitted-key.md) |
@@ -131,16 +131,16 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | | **Failures that were never explained** | |
 | U1 | Three slices of a run were told that a range of nonces was granted twice | No bug in the servers, shown: [the judge raises that alarm on a sound slice](nonces-in-one-slice.md). The first run's records are gone |
 | U2 | A restore's case lost its last report once in 17 runs | It did not recur in 36 runs under load. Its cause is unknown |
-| U3 | A backlog stayed at its floor for 34 s | Not yet tried. It breaks P182, argued |
-| U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | Not yet tried. The second breaks P210, argued |
-| U5 | One slow disk began a minute of stalled leaders | Not yet tried. It breaks P182, argued |
-| U6 | A rolling upgrade's worst second was 2.4 s | Not yet tried. It may break P180 |
+| U3 | A backlog stayed at its floor for 34 s | It did not recur. At 8,000 reports a second, backlogs took 20 s beside a starved server, against 16 s. In simulation they cleared 7 s after two voters had been starved for 34 s. Not yet tried: the first run's size, which needs many machines |
+| U4, U7 | Fresh reports waited 0.5 to 2.1 s beside dead or starved servers | The first did not recur: with two sites dead and a server starved, no second's p99 after the failover passed 420 ms. The second is fixed: [1981](bug-1981-backlogs-swamp-a-dead-servers-sibling.md) |
+| U5 | One slow disk began a minute of stalled leaders | It did not recur. At half of `slow-disk`'s load the worst second was 173 ms. In a simulated group near its capacity waits reached 7.5 s, but no other server left the routes, and they ended within 6 s of its vehicles' return. Not yet tried: the first run's size |
+| U6 | A rolling upgrade's worst second was 2.4 s | It did not recur from 0.2.0 at 9,400 reports a second: the worst second was 112 ms. Not yet tried: the full load |
 | U8 | A round of 1 kB reports went from under 4 s to 7.5 s | Open: [1560](bug-1560-tiny-flushes-slow-a-round-of-long-reports.md) |
 | U9 | `autosplit` failed to split in several audits | Open: [1561](bug-1561-an-even-load-may-split-nothing.md) |
 | U10 | Killing a third voter amid a move stopped the control group | No bug, argued: amid a move, both sets of voters need a quorum |
 | U11 | Surges keep their bounds only on the seeds that a threshold was tuned on | Open: [1282](bug-1282-some-surges-clear-late.md) |
-| U12 | A server that had been paused was judged slow for 13 to 47 s | Not yet tried. It may break P274 |
-| U13 | A vehicle waited 23 s with two servers dead, and an urgent report 4.7 s | Not yet tried. It may break P17 and P231 |
-| U14 | A server exited when its open files were cut to 80. Another went on refusing queries | No bug found for the first, shown with 80 and 20 files: it left service and rejoined. Not yet tried: the second |
-| U15 | Copies that begin behind a queue hold a follower back for 30 s | Not yet tried. It only costs time, argued |
+| U12 | A server that had been paused was judged slow for 13 to 47 s | It did not recur: after ten pauses of 4 s, no server was judged slow |
+| U13 | A vehicle waited 23 s with two servers dead, and an urgent report 4.7 s | Neither recurred. Through five kills of two servers the longest wait was 1.8 s, and that of 461 urgent reports 1.2 s |
+| U14 | A server exited when its open files were cut to 80. Another went on refusing queries | No bug found for the first, shown with 80 and 20 files: it left service and rejoined. The second did not recur after restarts with 45 shards, but no server was seen to lead more than 18 |
+| U15 | Copies that begin behind a queue hold a follower back for 30 s | It did not recur in one run of `wan-rebuild`: the server was back in the routes in 6 s, and the worst second after that was 422 ms |
 | U16 | Stripes began with no loss, on a machine that was out of cores | Not yet tried. By itself it only costs time, argued |

@@ -37,7 +37,7 @@ The new checks apply from group version 2. Without them, a server that an admin 
 That server is not told of its removal, so it still takes the order itself, and so may one that has yet to hear. The refusal therefore names it, and the next run makes another secret.
 A thief can hold `recover` off once for each server, by removing it, unless `--reinstate` names them all.
 
-Two stale surveys stay unchecked, since a thief could fail the check for ever. A roll drops what the old root signed after the survey, and `recover` leaves out a server that was added after it.
+Two stale surveys stayed unchecked, since a thief could fail the check for ever. A roll drops what the old root signed after the survey, and `recover` left out a server that was added after it, until [bug 1982](bug-1982-recover-drops-a-server-added-meanwhile.md).
 
 ## Three faults in `recover`
 

@@ -11,10 +11,10 @@ A review of 470dfff1 to b816d14c listed 32 tests that had become weaker, eleven 
 | 5 | `congestion.rs` | The first test is an expected failure of bug 107, on 12 seeds. The ordinary test beside it is looser |
 | 6 | Storms that once failed | The six seeds are a test |
 | 7 | Followers that are full of flushes | The first limit is an expected failure of bug 1560 |
-| 8 | The audit's times to retry | In part. The first rule is an expected failure of bug 1562, in simulation. The audit's judge is as loose as before |
+| 8 | The audit's times to retry | In part. Every refusal must name a wait again, and the first rule passes in simulation. The audit's judge still lets a wait grow to 40 s |
 | 9 | `offer_to` | Strict |
 | 10 | The spot check of P29 | Strict |
-| 11 | `autosplit` | The first workload is the audit's `known_issue_1561`, which CI does not run |
+| 11 | `autosplit` | The first workload is the audit's `known_issue_1561`, which CI does not run. A simulated form of it is an expected failure |
 | 12 | The 90 cases of restores in place | In part. Today's release has no such restore, so they test groups that 0.1.0 restored. Of about 60 that were tried on today's, most could not be set up. `restore_beside_a_lost_history.py` covers their themes, but not regions, or faults of S3 while objects are mended |
 | 13 | `erase --now` in those cases | In part. `van_of_a_lost_history_cannot_be_erased.py finalised` judges today's last step. The others still leave that step to 0.1.0's command, since today's needs a finalised upgrade |
 | 14 | The recorder's lost spans | Both ends are bounded, with doctored records, which found [bug 1720](bug-1720-the-founding-counts-as-a-lost-span.md). The founding's span is still excused. A span's start is judged only in queries after a restore from disks |
@@ -26,7 +26,7 @@ A review of 470dfff1 to b816d14c listed 32 tests that had become weaker, eleven 
 | 21 | `restored_group_is_bootstrapped_twice.py` | It still waits, but bug 885's case asks before any backup |
 | 22 | A range of nonces granted twice | In part. The audit and the recorder catch any range that two servers use, and the recorder any that a server goes on with after it was killed. The drill goes by counts alone, since its record does not name a datagram's server |
 | 23 | Backlogs that give no age | Strict. Every surge also runs with no ages |
-| 24 | `every_surge_keeps_to_its_bounds` | The first bounds are an expected failure of bug 1282. The ordinary test beside it is looser |
+| 24 | `every_surge_keeps_to_its_bounds` | The first bounds are an expected failure of bug 1282. The ordinary test beside it excuses only the two routes that first showed that bug |
 | 25 | Finalising that overtakes a rollback | A scripted test has no reinstall, and found bug 1201 |
 | 26 | Heirs lost amid moves | Strict |
 | 27 | `parts_given_up` | Strict |

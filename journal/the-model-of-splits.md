@@ -21,7 +21,7 @@ need a Raft replica and a clock. So a change to those rules must be made in both
 
 The first version had a small directory of its own. With the real one, which also records that a child has opened, and with the feed's real rule, the scenario
 "lost directories" went from 0.4 million states to 1.6 million. Two splits, two reports, a reader and an unsafe recovery of two logs had taken 3.4 million, and now did
-not finish within 100 s, so that scenario became two smaller ones. The nine scenarios have 10.5 million states. With the 25 planted flaws, they
+not finish within 100 s, so that scenario became two smaller ones. The nine scenarios had 10.5 million states, before [children granted nonces](bug-1621-only-roots-grant-nonces.md). With the 25 planted flaws, they
 take 146 s of CPU. On 8 threads of a machine that was shared with compilers, that came to 87 s. A slightly smaller version took 44 s.
 
 ## What was wrong

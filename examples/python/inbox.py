@@ -11,9 +11,10 @@ from typing import NamedTuple
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-WAITING, FETCH, RECEIPT, FILLER = 16, 17, 18, 0
+WAITING, FETCH, RECEIPT, DIGEST, FILLER = 16, 17, 18, 19, 0
 MAX_RESULT_BYTES = 192
 FILLER_BYTES = 212  # with the fetch, they make a packet of 256
+RECEIPT_AND_DIGEST_BYTES = 213  # the most that a narrow path has room for
 REMEMBERED = 32
 RECORD_KIND = b"\x00\x02\x0acredential"
 SENDER_SUFFIX = b".sender.wrenfield"
@@ -34,6 +35,12 @@ class Command(NamedTuple):
     setting: str
     payload: bytes
     sender: str
+
+    def digest(self) -> bytes:
+        """Tells the group which command a receipt means, if a restore has let another take its id."""
+        setting, length = self.setting.encode(), len(self.payload).to_bytes(2, "big")
+        undated = self.id + bytes(16) + bytes([len(setting)]) + setting + length + self.payload
+        return hashlib.sha256(hashlib.sha256(undated).digest()[:8] + self.sender.encode()).digest()[:8]
 
 
 class Fields:
@@ -92,10 +99,11 @@ def open_envelope(envelope: bytes, session: int, roots: tuple[bytes, bytes]) -> 
 
 @dataclass
 class Inbox:
-    """On a real vehicle, store the first four fields durably whenever they change."""
+    """On a real vehicle, store the first five fields durably whenever they change."""
 
     command: Command | None = None  # the application has yet to finish it
     receipt: bytes | None = None  # the group has yet to save it
+    digest: bytes = b""  # of the receipt's command, unless that was rejected
     finished: dict[bytes, int] = field(default_factory=dict)  # ids, and when each was signed
     floor_ms: int = 0
     is_waiting: bool = False  # set it to ask the group, as a parked vehicle must
@@ -115,7 +123,8 @@ class Inbox:
     def request(self) -> list[tuple[int, bytes]]:
         """The extras of the next empty packet, if one is due."""
         if self.receipt is not None:
-            return [(RECEIPT, self.receipt)]
+            digest = self.digest[: RECEIPT_AND_DIGEST_BYTES - len(self.receipt)]
+            return [(RECEIPT, self.receipt)] + [(DIGEST, digest)] * bool(digest)
         if self.is_waiting and self.command is None:
             return [(FETCH, len(self._envelope).to_bytes(2, "big")), (FILLER, bytes(FILLER_BYTES))]
         return []
@@ -137,11 +146,12 @@ class Inbox:
         return True
 
     def _take(self, command: Command | None) -> Outcome:
+        self.digest = b""
         if command is None:
             return Outcome.UNTRUSTED
         if command.id in self.finished:
             return Outcome.REPEAT
         if command.issued_ms <= self.floor_ms:
             return Outcome.TOO_OLD
-        self.command = command
+        self.command, self.digest = command, command.digest()
         return Outcome.RECEIVED

@@ -217,6 +217,14 @@ class Rules(unittest.TestCase):
         self.drain(10)
         self.assertEqual(vehicle.position, START.after(b"SOS", b"parked"))
 
+    def test_so_it_is_after_a_restart(self):
+        old = self.emptied()
+        old.push(b"SOS", urgent=True, now=0)
+        self.drain(10)
+        vehicle = Vehicle(old.credentials, position=old.position, newest=old.newest)
+        vehicle.push(b"parked", now=0)
+        self.assertGreater(vehicle.held[0].made, vehicle.newest[1])
+
     def test_a_late_ack_erases_nothing_but_the_welcome_that_it_draws_does(self):
         packet, ticket = self.send(0), self.vehicle.ticket
         self.answer(packet, saved(packet.end), 12)

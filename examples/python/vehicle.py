@@ -93,7 +93,8 @@ class Vehicle:
         self._urgent_was_sent = bool(self.urgent)  # the oldest of them
         self.urgent_end = urgent_end  # where it was last sent to end. Store it before sending a packet
         self.newest = newest  # the sequence number and time of the last that was saved
-        self._last_made = -inf
+        made = (getattr(report, "made", -inf) for report in chain(self.held, self.urgent))
+        self._last_made = max([newest[1] if newest else -inf, *made])
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these

@@ -106,7 +106,8 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
 
 /* The same, and the group learns that the report was made at `now_ms`, however long it waits. Time while the
- * device is off counts only if wrenfield_set_date is called before the first push of each boot. */
+ * device is off counts only if wrenfield_set_date is called before the first push of each boot. A report that is
+ * pushed before that call, and still waits at the next boot, may be dated too early. */
 wrenfield_status wrenfield_push_at(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *report, size_t length);
 
 /* Urgent reports have a range of flash of their own, so that a full backlog cannot keep one out. Only the flash
@@ -187,7 +188,8 @@ typedef struct {
 } wrenfield_command;
 
 /* Call it after each wrenfield_init. `inbox` must then stay in place. `flash` is copied, and gives a range of flash
- * apart from the outbox's: at least two sectors and 8 KiB. Replies to the inbox are up to WRENFIELD_MAX_DATAGRAM_BYTES. */
+ * apart from the outbox's: at least two sectors and 8 KiB, or three and 12 KiB if the chip can erase while it misreads.
+ * Replies to the inbox are up to WRENFIELD_MAX_DATAGRAM_BYTES. */
 wrenfield_status wrenfield_init_inbox(wrenfield_vehicle *vehicle, wrenfield_inbox *inbox, const wrenfield_platform *flash);
 
 /* Look after wrenfield_init_inbox and after each wrenfield_receive. It gives the same command, through any resets,

@@ -51,7 +51,7 @@ ACK_TIMEOUT_S = 15  # several of a vehicle's longest waits between tries
 BUSY_NAMED_AFTER_S, REFUSED_QUERIES_NAMED_AFTER_S = 3, 10
 STATUS_LAG_S = 3  # for a server's word to reach the one that is asked, and a refusal to reach us
 STILL_AFTER_S = 2  # since `status` is right to say `healthy` as soon as they end
-SHORTEST_BUSY_S, FIRST_BUSY_S, LONGEST_BUSY_S = 0.2, 3, 40  # it grows by a third of the overload's length
+FIRST_BUSY_S, LONGEST_BUSY_S = 3, 40  # it grows by a third of the overload's length
 NORMAL_WAIT_S, NORMAL_SHARE = 1, 0.9  # not all, since the attacker withholds packets and vehicles reboot
 SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 29, 32
 
@@ -290,50 +290,13 @@ class Checker:
         for answer in refusals:
             longest_s = min(LONGEST_BUSY_S, FIRST_BUSY_S + (answer.at - self.sending_of(refusals[0]).at) / 3)
             yield answer.ack.retry_s <= longest_s or not answer.ack.says_overloaded(), ("too long", answer)
-            yield answer.ack.retry_s > 0 or self.needs_no_wait(answer), ("no time to retry", answer)
+            yield answer.ack.retry_s > 0, ("no time to retry", answer)
         for refused in self.record[Refused]:
             is_exact = refused.overloaded is None or refused.overloaded.get("retry_after_ms", 0) > 0
             yield is_exact and (refused.retry_after or "").isdigit(), ("no time to retry", refused)
 
     def sending_of(self, answer):
         return self.copies[answer.ticket, answer.ack.answers.number][0]
-
-    def needs_no_wait(self, answer):
-        """A packet that is behind another goes by that one's answer. Any other must have waited already."""
-        packet = self.sending_of(answer)
-        place = packet.session, packet.first
-        is_behind = packet.first > 0 and self.first_reached.get(place, inf) > packet.at
-        has_waited = answer.at - self.first_sent.get(place, packet.at) >= SHORTEST_BUSY_S
-        return answer.ack.says_overloaded() and (is_behind or has_waited or self.was_owed_an_answer(answer))
-
-    def was_owed_an_answer(self, answer):
-        """To a recent packet of that session, by that server. Another server may have saved its reports."""
-        packet = self.sending_of(answer)
-        return any(
-            packet.at - ACK_TIMEOUT_S < it.at < packet.at
-            and self.answered_at.get((it.ticket, it.number, answer.by), inf) > packet.at
-            for it in self.record[Sent]
-            if it.session == packet.session and answer.by in it.to
-        )
-
-    @cached_property
-    def answered_at(self):
-        return {(it.ticket, it.ack.answers.number, it.by): it.at for it in self.record[Answered]}
-
-    @cached_property
-    def first_sent(self):
-        packets = reversed(self.record[Sent])
-        return {(p.session, seq): p.at for p in packets for seq, _ in enumerate(p.reports, p.first)}
-
-    @cached_property
-    def first_reached(self):
-        """When each vehicle first heard that its session had so many reports."""
-        times, counts = {}, defaultdict(int)
-        for answer in self.positions_ever:
-            while counts[answer.session] < answer.ack.position.next:
-                counts[answer.session] += 1
-                times[answer.session, counts[answer.session]] = answer.at
-        return times
 
     def overload_is_named(self):
         """`status` is not `healthy` while one server has been refusing work in every second for long."""

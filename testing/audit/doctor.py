@@ -253,8 +253,7 @@ def an_ack_is_longer(record):
 
 
 def a_busy_gives_no_time(record):
-    checker = Checker(record)
-    answer = last(a for a in record[Answered] if a.ack.says_overloaded() and not checker.needs_no_wait(a))
+    answer = last(a for a in record[Answered] if a.ack.says_overloaded())
     return record.replacing(answer, answer._replace(ack=replace(answer.ack, retry_s=0)))
 
 

@@ -305,7 +305,7 @@ paths:
               additionalProperties: false
               properties:
                 id: { $ref: "#/components/schemas/CommandId" }
-                issued_ms: { type: integer, description: "When it was signed. It may be at most 5 minutes ahead of the group's date." }
+                issued_ms: { type: integer, description: "When it was first signed, so give a repeat the same dates. It may be at most 5 minutes ahead of the group's date." }
                 expires_ms: { type: integer, description: At most 30 days ahead. }
                 setting: { type: string, pattern: "^[A-Za-z0-9._/-]{0,64}$", description: It replaces any of this name that the vehicle has yet to be offered. }
                 payload: { type: string, contentEncoding: base64, description: "Up to 1,024 bytes." }
@@ -374,6 +374,9 @@ paths:
       description: |
         Call it with no cursor, and then with each cursor in each answer's `next`. A shard's feed is at its end for now when `next` is
         the cursor that was given. Call it with no cursor now and then, for the shards of new sites.
+        After a restore or an unsafe recovery, a cursor begins again. If its shard came from a split that was lost, it is refused:
+        drop your cursors, and call with none. A caller that sends `wrenfield-timeout-ms`, but neither `user-agent`
+        nor `wrenfield-group-version`, is taken for 0.2.0's client, and gets that release's cursors, which may not notice a loss.
       parameters: [{ name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }]
       responses: *commands
 
@@ -600,6 +603,7 @@ paths:
                     - { type: object, properties: { recall: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { find_restore: { type: object, properties: { next_root: { type: [integer, "null"] }, is_stolen: { type: boolean } } } } }
                     - { type: object, properties: { find_move: { type: object, properties: { unnoted: { type: [array, "null"] } } } } }
+                    - { type: object, properties: { recall_keys: { type: object, properties: { root: { type: integer }, log_number: { type: integer }, after: { type: [string, "null"] } } } } }
                     - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer } } } } }
                     - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
@@ -608,7 +612,7 @@ paths:
           description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, departure: { type: object }, backed_up: { type: array, items: { type: integer } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
+              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, departure: { type: object }, backed_up: { type: array, items: { type: integer } }, keys: { type: array, items: { type: object } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:
@@ -886,7 +890,7 @@ paths:
               properties:
                 below: { type: integer, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. It needs group version 3." }
+                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is not taken for a repeat of a call from before a blackout. It needs group version 3." }
       responses: *command
 
   /v1/sessions/{session}/purge:
@@ -1076,7 +1080,8 @@ components:
       required: [commands, refused]
       properties:
         results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. It is left out if false." }
-        last_missed: { type: string, description: "With `results_missed`, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than on its first page." }
+        last_missed: { type: string, description: "With `results_missed`, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than in its first `now`." }
+        now: { type: string, description: "Of the feed, with no cursor: the place that every shard has reached. It is only to be compared with `last_missed`." }
         commands:
           type: array
           items:

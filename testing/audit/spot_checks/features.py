@@ -53,7 +53,10 @@ def new_forms_wait_for_the_upgrade_and_the_old_release_refuses_new_roles():
     assert is_dropped(probe, packed(100, 100)) and is_dropped(probe, aged) and len(saved(group)) == 20
 
     group.must("upgrade", "--finalise")
-    eventually("the features", lambda: probe.connect().grant.features == wire.PACKING | wire.AGES)
+    eventually(
+        "the features",
+        lambda: probe.connect().grant.features == wire.PACKING | wire.AGES | wire.SURE_POINTERS,
+    )
     assert (
         probe.saves() and is_dropped(probe, packed(1022, 1023)) and is_dropped(probe, packed(*[1000] * 200))
     )

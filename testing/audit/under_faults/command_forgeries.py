@@ -7,7 +7,7 @@ from judge import Judge
 # The rest of a record does not bear on commands, and is left out to save time.
 KINDS = {"signed", "offered", "taken", "finished", "receipted", "sender_revoking", "sender_revoked"}
 KINDS |= {"mail_call", "mail_answer", "mail_page", "mail_caught_up", "revoked", "replaced", "erasing"}
-KINDS |= {"fault", "copied", "disaster", "restarted", "unsafe_recovery_ended"}
+KINDS |= {"fault", "copied", "disaster", "restarted", "restored", "unsafe_recovery_ended"}
 
 
 def forgeries(truth):

@@ -71,6 +71,8 @@ class CommandJudge:
         self.holds += [(None, judge.disaster, judge.restarted)] * (judge.restarted < NEVER)
         self.holds += [(v, e["t0"], e["t1"]) for e in of["unsafe_recovery_ended"] for v in e["stopped"]]
         self.may_hold = self.holds + [(None, e["t0"], e["t1"]) for e in of["unsafe_recovery_ended"]]
+        # What was signed before the new servers ran is held as it arrives.
+        self.may_hold += [(None, judge.disaster, judge.restored)] * (judge.restored < NEVER)
         self.events = [e for e in judge.events if not e.get("t0", e["t1"]) < judge.restarted < e["t1"]]
         for e in self.events:
             self.learn(e)

@@ -289,7 +289,7 @@ impl Group {
         let mut batch = server::OpenedBatch::default();
         server
             .opener(self.now)
-            .open(self.now, path, datagram, &mut batch);
+            .open(self.now..self.now, path, datagram, &mut batch);
         server.on_opened(self.now, &mut batch, out);
         let steps = if matches!(
             Datagram::parse(datagram),

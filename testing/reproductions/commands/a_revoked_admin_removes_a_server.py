@@ -26,5 +26,6 @@ for server in apart:
 time.sleep(1)
 until(lambda: call(g, 6, former, "DELETE", "/v1/servers/5")[0] == 200, 10 if len(apart) == 1 else 120)
 g.delay = lambda a, b: 0
-removed = until(lambda: call(g, 1, "admin", "GET", "/v1/directory")[1]["layout"]["removed"], 20)
+listed = lambda: call(g, 1, "admin", "GET", "/v1/directory")[1]["layout"]["removed"]
+removed = until(listed, 20 if len(apart) == 1 else 120)
 verdict(removed, f"server 1 lists as removed: {removed}")

@@ -2,7 +2,8 @@
 cover just the reports from before it, whatever their numbers.
 
 `earlier` (bug 1640): the first side erased it, and the second is kept. `later` (1641): the second erased it, and the first is kept.
-`part`: that erasure spared a report which both sides have, so it must spare all after that."""
+`part`: that erasure spared a report which both sides have, so it must spare all after that.
+`split`: the kept side splits the shard (1802). `split-both`: each side does. `split-before`: it had split before the snapshots (1940)."""
 
 import shutil
 import sys
@@ -13,7 +14,14 @@ from restore_rig import wait_for
 from survivors_rig import Survivors
 
 
+def split():
+    group.must("split", 0)
+    group.await_health()
+
+
 def live(side, count, is_kept):
+    if "split-both" in sys.argv or ("split" in sys.argv and is_kept):
+        split()
     need(group.report("van", sent := [f"{side}{n}" for n in range(count)], patience=90), "acks")
     if not is_kept:
         if is_partial:
@@ -41,6 +49,8 @@ def elect_beyond(others):
 group, keeps_the_first = Survivors(), "later" in sys.argv
 is_partial, session = "part" in sys.argv, group.van
 group.enroll("witness")
+if "split-before" in sys.argv:
+    split()
 need(group.report("van", ["shared"], patience=90), "an ack")
 group.take_cold_copy(snapshot=True)
 earlier = live("first", 20, keeps_the_first)
@@ -56,8 +66,10 @@ sent = live("second", 10, not keeps_the_first)
 if not keeps_the_first:
     elect_beyond(first_term + 2)
 group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
-if group.query("witness", "--skip-lost")[0] != ["first" if keeps_the_first else "second"]:
+kept, other = ("first", "second") if keeps_the_first else ("second", "first")
+if (witness := group.query("witness", "--skip-lost")) == ([other], 0):
     cannot_tell("extra elections made the restore keep the other side")
+need(witness == ([kept], 0), f"the witness has {witness}")
 left = group.query("van", "--skip-lost")
 due = ["shared", *earlier] if is_partial else [] if keeps_the_first else sent
 verdict(left != (due, 0), f"the van has {left}")

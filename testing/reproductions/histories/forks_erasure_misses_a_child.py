@@ -1,10 +1,9 @@
 """Bug 1802, the rest of 1641. After cold snapshots, a shard splits and a van reports. The disks then go
 back to the snapshots unnoticed, and the van is erased and reports once more. A restore is given both
-sides, and keeps the first. It must not serve the van's reports from before the erasure, but does so for
+sides, and keeps the first. It must not serve the van's reports from before the erasure, even
 those in the child.
 
-With --control there is no split. With `silent`, the van makes no report after its erasure, which holds
-too."""
+With --control there is no split. With `silent`, the van makes no report after its erasure."""
 
 import shutil
 import sys
@@ -48,8 +47,9 @@ if "silent" not in sys.argv:
     report("van", "later")
 report("witness", "second")
 group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
-if group.query("witness", "--skip-lost")[0] != ["first"]:
+if (witness := group.query("witness", "--skip-lost")) == (["second"], 0):
     cannot_tell("extra elections made the restore keep the other side")
+need(witness == (["first"], 0), f"the witness has {witness}")
 say(group, "inspect", "--left-behind", f"{group.former}/data1")
 left = group.query("van", "--skip-lost")
 verdict(left != ([], 0), f"the erased van has {left}")

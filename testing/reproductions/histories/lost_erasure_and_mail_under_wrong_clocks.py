@@ -4,21 +4,24 @@ mail by its date alone, though it bounds the reports by positions.
 
 `later`: the clocks were an hour fast at the erasure. A result and a command from after the recovery are
 destroyed. `earlier`: they were fast only when the van gave a result, before the erasure. That result is
-revived. With --control, the clocks are always right. `split` splits the shard after the recovery."""
+revived. With --control, the clocks are always right. `split` splits the shard after the recovery.
+With `stores` (bug 2024), the lost history is given as a store that the recovery forgot.
+With `quiet` (2025), no report follows the result, and another command is pending. With `released` (2027), 0.2.0 runs until the restore."""
 
 import base64
 import json
 import sys
 import time
 
-from group import need, verdict
+from group import BINARY, need, verdict
+from previous_release import previous
 from readers_rig import get
 from restore_rig import wait_for
 from sources_rig import CONTROL
 from survivors_rig import Survivors
 
 
-def set_clocks(fast):
+def set_clocks(fast, is_quiet=False):
     fast *= not CONTROL
     group.dial("clock", fast, *group.servers)
 
@@ -26,7 +29,11 @@ def set_clocks(fast):
         return abs((get(group, "status", it)[1].get("date") or 0) / 1000 - time.time() - fast) < 60
 
     wait_for("the step", lambda: all(map(is_set, group.servers)))
-    need(group.report("van", ["private"]), "an ack")
+    if is_quiet:
+        group.enroll("other")
+        group.must("command", "send", "other", "--payload", "pending")
+    else:
+        need(group.report("van", ["private"]), "an ack")
 
 
 def send(text):
@@ -43,14 +50,16 @@ def mailbox():
     return [(it["state"], base64.b64decode(it.get("result") or "").decode()) for it in letters]
 
 
-group = Survivors(shim=True)
+group = Survivors(shim=True, binary=previous(release="0.2.0") if "released" in sys.argv else BINARY)
 group.must("credential", "issue", "sender", "dispatch")
 if "earlier" in sys.argv:
     set_clocks(3600)
     answer("secret")
-    set_clocks(0)
+    set_clocks(0, "quiet" in sys.argv)
 group.must("compact")
 group.stop_the_survivors()
+if "stores" in sys.argv:
+    group.archive_from_another_folder()
 if "later" in sys.argv:
     set_clocks(3600)
 group.must("erase", "van", "--yes")
@@ -64,9 +73,15 @@ need(group.report("van", ["later"], patience=90), "an ack")
 answer("answered")
 send("queued")
 print(before := mailbox())
+options, disks = ["--trust-removed-disks"], range(1, 9)
+if "stores" in sys.argv:
+    first, group.lake = group.lake, f"{group.root}/second"
+    group.with_archive().await_backups()
+    options, disks = ["--from", first, "--from", group.lake], range(4, 9)
 group.kill(*group.servers)
 group.dial("clock", 0, 1, 2, 3)
-group.restore_and_tidy("--trust-removed-disks", disks=[group.data(it) for it in range(1, 9)])
+group.binary = BINARY
+group.restore_and_tidy(*options, disks=[group.data(it) for it in disks])
 after, reports = mailbox(), group.query("van", "--skip-lost")
 is_wrong = ("done", "secret") in after or not {("done", "answered"), ("held", "")} <= set(after)
 verdict(

@@ -4,12 +4,14 @@ It must keep them (bug 1643), and the later reports too (1640).
 
 That source is the `store` that the recovery forgot, or that beside a `second-store`, or the lost servers' `disks`.
 `split`: the vans' shard splits after the recovery, which must cost no later mail (1746). `fast` (1745): the clocks were once fast.
-`keys` (1747): the lost history replaced two vans' keys twice, and the operator repeats that once for one of them."""
+`keys` (1747): the lost history replaced two vans' keys twice, and the operator repeats that once for one of them.
+`old-list`: the authority's list of vehicles lacks those keys."""
 
 import base64
 import json
 import sys
 import time
+from pathlib import Path
 
 from group import need, verdict
 from readers_rig import get
@@ -38,6 +40,8 @@ def ask(question):
 
 need(group.report("van", ["shared"], patience=90), "an ack")
 ask("private")
+ledger = Path(f"{group.dir}/authority/vehicles.csv")
+old_list = ledger.read_bytes()
 group.stop_the_survivors()
 if not has_disks:
     group.archive_from_another_folder()
@@ -55,6 +59,8 @@ if "split" in sys.argv:
     group.must("split", 0)
 need(group.report("van", later := [f"later{n}" for n in range(10)], patience=90), "later acks")
 ask("later")
+if "old-list" in sys.argv:
+    ledger.write_bytes(old_list)
 options = ["--trust-removed-disks"]
 if "second-store" in sys.argv:
     options += ["--from", group.lake, "--from", second := f"{group.root}/second"]

@@ -2,15 +2,16 @@
 before it saves anything. A restore that is given a snapshot of a lost server must keep those reports.
 
 alone: the snapshot is the only disk, so only the store knows of the recovery.
-reported, commanded: the recovered group has saved reports, or a command. The restore must keep those, say that it leaves the
-snapshot's reports out, and not advise wiping it. With `all` it must keep them too."""
+commanded: the recovered group has taken a command, a new vehicle and a new key. The restore must keep those too.
+reported: it has saved reports. The restore must keep those, say that it leaves the snapshot's out, and not advise wiping it.
+With `all` it must keep both."""
 
 import random
 import sys
 
 from group import need, verdict
 from moments import History
-from sources_rig import begin_unsafe_recovery, destroy
+from sources_rig import begin_unsafe_recovery, destroy, is_acknowledged, tracker
 
 group = History([1] * 5).begin(random.Random(1))
 group.must("credential", "issue", "sender", "dispatch")
@@ -26,15 +27,19 @@ recovery, _ = begin_unsafe_recovery(group, [1, 2, 3])
 for site in "s1", "s2", "s3":
     group.add(site)
 need(recovery.wait(900) == 0, "the unsafe recovery")
-has_gone_on = bool({"reported", "commanded"} & set(sys.argv))
+has_gone_on = "reported" in sys.argv
 if has_gone_on and "all" not in sys.argv:
     group.sent = shared
-if "reported" in sys.argv:
+if has_gone_on:
     for van in group.vans:
         group.report(van, ["renumbered"], patience=120)
     group.report_all()
 if "commanded" in sys.argv:
     group.must("command", "send", group.vans[0], "--payload", "lock")
+    group.enroll("newcomer")
+    old_key = tracker(group, group.vans[1])
+    group.must("enroll", group.vans[1], "--replace")
+    new_key = tracker(group, group.vans[1])
 group.must("credential", "issue", "reader", "gone")
 group.must("credential", "revoke", "gone")  # It waits for a backup of every shard.
 
@@ -46,8 +51,13 @@ faults = {
     f"{len(left)} of {len(group.sent)} reports are kept": left != {it.payload for it in group.sent},
     "it misjudges whether there are two histories": ("two histories" in said) != has_gone_on,
     "it advises wiping the snapshot": has_gone_on and "wipe the old disks" in said,
-    "the command is lost": "commanded" in sys.argv
-    and "held" not in group.must("command", "status", group.vans[0]),
 }
+if "commanded" in sys.argv:
+    faults |= {
+        "the command is lost": "held" not in group.must("command", "status", group.vans[0]),
+        "the new vehicle is lost": "newcomer" not in group.must("vehicles"),
+        "the old key works": is_acknowledged(group, old_key),
+        "the new key is refused": not is_acknowledged(group, new_key, patience=60),
+    }
 faults = [what for what, is_so in faults.items() if is_so]
 verdict(faults, "; ".join(faults) or "the restore keeps the snapshot's reports, or says that it cannot")

@@ -34,4 +34,7 @@ with tempfile.TemporaryDirectory() as root:
 
 assert not any(it["lost"] for it in links), "random loss would be a good reason for stripes"
 dropped = sum(it[way]["dropped"] for it in links for way in ("up", "down"))
+# The usual load has about ten times as many dropped.
+if not begun and not sys.argv[1:] and dropped < 1000:
+    cannot_tell(f"the buffers hardly overflowed, dropping {dropped} packets")
 verdict(begun, f"stripes began {begun} times; buffers of {BUFFER_MS} ms dropped {dropped} packets")

@@ -392,7 +392,11 @@ impl World {
             (0..3).any(|it| it < self.fleet.len() && self.session_of(it) == *session);
         let (now, post) = (self.now(), self.post());
         for mail::Status { heading, progress } in commands {
-            let (id, state) = (heading.id, progress.state);
+            let (mut id, state) = (heading.id, progress.state);
+            // A lost command's result has the inverse of its id, if another command has taken that.
+            if heading.sender.name.is_empty() && !post.letters.contains_key(&(*session, id)) {
+                id = CommandId(id.0.map(|it| !it));
+            }
             let letter = post.letters.get_mut(&(*session, id)).expect("it was sent");
             let was_handed = (post.handed.get(session)).is_some_and(|it| it.contains(&id));
             letter.accepted.get_or_insert(now);
@@ -417,7 +421,7 @@ impl World {
                 is_true,
                 "{id} for {session} is said to be {progress:?}: {letter:?}"
             );
-            if !state.is_pending() && state != State::Abandoned {
+            if !state.is_pending() && state != State::Abandoned && id == heading.id {
                 let ended = *letter.ended.get_or_insert(state);
                 assert_eq!(ended, state, "{id} for {session} has ended twice");
             }
@@ -485,7 +489,7 @@ impl World {
         let cursors = &mut self.post().cursors;
         for shard in roots {
             if !cursors.iter().any(|it| it.shard.prefix() == shard.prefix()) {
-                cursors.insert(Cursor { shard, after: 0 });
+                cursors.insert(Cursor::new(shard, 0));
             }
         }
         let mut unread = Vec::from_iter(std::mem::take(cursors));

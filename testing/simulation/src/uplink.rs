@@ -28,6 +28,8 @@ pub(crate) struct Uplink {
     pub slow: SlowNet,
     /// When all that is queued will have been sent.
     idle_at: Duration,
+    /// When the limit on its rate will be lifted, if that is known. Whatever is still queued then leaves at once.
+    pub widens_at: Option<Duration>,
 }
 
 impl Uplink {
@@ -72,7 +74,28 @@ impl Uplink {
         (self.idle_at <= now + max_backlog).then(|| {
             self.idle_at =
                 self.idle_at.max(now) + self.slow.bytes_per_s.map_or(Duration::ZERO, sending);
+            if let Some(widens_at) = self.widens_at.filter(|&at| now <= at) {
+                self.idle_at = self.idle_at.min(widens_at);
+            }
             self.idle_at - now + self.slow.delay
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_is_slow_for_just_as_long_as_it_is_narrow() {
+        let mut link = Uplink::default();
+        (link.slow.bytes_per_s, link.widens_at) = (Some(10_000), Some(ms(2000)));
+
+        assert_eq!(link.queue_frame(9960, ms(0)), Some(ms(1000)));
+        assert_eq!(link.queue_frame(400_000, ms(0)), Some(ms(2000)));
+        link.slow.bytes_per_s = None;
+        assert_eq!(link.queue_frame(100, ms(2001)), Some(ms(0)));
+        link.slow.bytes_per_s = Some(1000);
+        assert_eq!(link.queue_frame(9960, ms(3000)), Some(ms(10_000)));
     }
 }

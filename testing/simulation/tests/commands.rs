@@ -913,14 +913,21 @@ fn an_unsafe_recovery_holds_commands() {
 
 /// Vehicle 0 has this setting open, and the group has lost all record of it.
 fn lose_a_command(seed: u64, by_a_restore: bool) -> (World, Sending) {
-    let mut world = running(seed, Shape::calm(5, 1, 4));
-    world.finish_commands(false);
-    let hand_over = |world: &mut World| {
-        let sending = world.sign_command([0], "door", b"unlock", HOUR);
-        assert_eq!(submit(world, &sending), [None]);
+    lose(seed, by_a_restore, |world, id| {
         world.check_mailbox(0);
         world.run_for(15 * SECOND);
-        assert_eq!(world.commands_handed_to(0), [sending.heading.id]);
+        assert_eq!(world.commands_handed_to(0), [id]);
+    })
+}
+
+/// The group loses a setting for vehicle 0, and what `then` becomes of it.
+fn lose(seed: u64, by_a_restore: bool, then: fn(&mut World, CommandId)) -> (World, Sending) {
+    let mut world = running(seed, Shape::calm(5, 1, 4));
+    world.finish_commands(false);
+    let send_it = |world: &mut World| {
+        let sending = world.sign_command([0], "door", b"unlock", HOUR);
+        assert_eq!(submit(world, &sending), [None]);
+        then(world, sending.heading.id);
         sending
     };
     let sending;
@@ -928,7 +935,7 @@ fn lose_a_command(seed: u64, by_a_restore: bool) -> (World, Sending) {
         world.set_archive(Archive::new("lake".into(), 3));
         world.run_for(2 * TIMEOUT);
         let backups = world.backups();
-        sending = hand_over(&mut world);
+        sending = send_it(&mut world);
         let new = world.restore_from(backups);
         world.start_new_group(new);
         world.publish_sender(false);
@@ -937,7 +944,7 @@ fn lose_a_command(seed: u64, by_a_restore: bool) -> (World, Sending) {
         kept.iter()
             .for_each(|id| world.inflict(Fault::CutPower(*id)));
         world.run_for(15 * SECOND);
-        sending = hand_over(&mut world);
+        sending = send_it(&mut world);
         lost.iter()
             .for_each(|id| world.inflict(Fault::CutPower(*id)));
         kept.iter()
@@ -1022,7 +1029,7 @@ fn a_restore_casts_no_doubt_on_a_cancel_that_it_kept() {
 
 fn follow(world: &mut World, after: u64, only_from: Option<&str>) -> mail::Answer {
     let (shard, only_from) = (world.shard_of(0), only_from.map(Into::into));
-    let cursor = mail::Cursor { shard, after };
+    let cursor = mail::Cursor::new(shard, after);
     world.call_mailboxes(mail::Request::Follow { cursor, only_from })
 }
 
@@ -1081,20 +1088,79 @@ fn the_feeds_mark_rises_for_any_unread_result_that_is_forgotten_and_for_no_other
     assert_eq!(after[1], before[1]);
 }
 
+/// Bug 1762.
 #[test]
-#[should_panic(expected = "it has the lost command's result")]
-fn known_issue_1762_another_command_that_waits_under_a_lost_ones_id_does_not_get_its_result() {
-    let (mut world, first) = lose_a_command(45, true);
-    let mut other = world.sign_command([0], "", b"lock", HOUR);
-    other.heading.id = first.heading.id;
-    submit(&mut world, &other);
-    finish_what_is_open(&mut world);
+fn another_command_that_waits_under_a_lost_ones_id_does_not_get_its_result() {
+    for (action, by_a_restore) in [
+        (Action::Look, true),
+        (Action::Abandon, true),
+        (Action::Look, false),
+    ] {
+        let (mut world, first) = lose_a_command(45, by_a_restore);
+        let again = sign_again(&mut world, &first);
+        let other = world.sign_as_given(again.heading.with(b"lock"), [0]);
+        assert_eq!(submit(&mut world, &other), [None]);
+        world.act_on(0, action, Some(other.heading.id));
+        finish_what_is_open(&mut world);
 
-    let found = world.act_on(0, Action::Look, None).commands;
-    let mut its = found.iter().filter(|it| it.heading == other.heading);
+        let found = world.act_on(0, Action::Look, None).commands;
+        let found = found
+            .iter()
+            .map(|it| (&it.heading.sender.name[..], it.progress.result.is_some()));
+        assert_eq!(Vec::from_iter(found), [("dispatch", false), ("", true)]);
+    }
+}
+
+/// Bug 1763.
+#[test]
+fn a_copy_of_a_setting_that_a_restore_lost_replaces_no_newer_value() {
+    let (mut world, first) = lose_a_command(46, true);
+    let newer = send(&mut world, 0, "door", b"lock");
+    assert_eq!(submit(&mut world, &first), [Some(Refused::TooOld)]);
+    finish_what_is_open(&mut world);
+    assert_eq!(world.commands_handed_to(0), [first.heading.id, newer]);
+}
+
+/// The group has lost both a command for vehicle 0 and its cancel, which succeeded.
+fn lose_a_cancel(seed: u64, by_a_restore: bool) -> (World, Sending) {
+    lose(seed, by_a_restore, |world, id| {
+        assert_eq!(cancel_as(world, "dispatch", id), None)
+    })
+}
+
+/// Bug 1900.
+#[test]
+fn a_copy_of_a_command_that_was_lost_with_its_cancel_is_held_and_a_new_command_is_not() {
+    for (by_a_restore, splits) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, first) = lose_a_cancel(47, by_a_restore);
+        if splits {
+            split_shard_of(&mut world, 0);
+        }
+        world.finish_commands(true);
+        let new = send(&mut world, 0, "", b"honk");
+        assert_eq!(submit(&mut world, &first), [None]);
+        drive(&mut world, 0);
+        assert_eq!(states(&mut world, 0), [State::Done, State::Held]);
+
+        // The judge allows for a lost cancel only after a restore.
+        if by_a_restore {
+            world.act_on(0, Action::Release, None);
+            assert_eq!(submit(&mut world, &first), [None]);
+            drive(&mut world, 0);
+            assert_eq!(world.commands_handed_to(0), [new, first.heading.id]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a cancelled command was handed over")]
+fn known_issue_1900_a_command_that_was_lost_with_its_cancel_is_held_if_it_is_signed_anew() {
+    let (mut world, first) = lose_a_cancel(47, true);
+    repeat(&mut world, &first);
+    drive(&mut world, 0);
     assert!(
-        its.all(|it| it.progress.result.is_none()),
-        "it has the lost command's result"
+        world.commands_handed_to(0).is_empty(),
+        "a cancelled command was handed over"
     );
 }
 
@@ -1107,5 +1173,19 @@ fn known_issue_1763_the_repeat_of_a_setting_that_a_restore_lost_replaces_no_newe
     assert!(
         states(&mut world, 0)[0].is_pending(),
         "the newer value was replaced"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a new command was held")]
+fn known_issue_2104_a_new_command_that_a_slow_clock_dates_before_a_loss_is_not_held() {
+    let (mut world, first) = lose_a_cancel(47, true);
+    let mut new = world.sign_command([0], "", b"honk", HOUR);
+    new.heading.issued = first.heading.issued;
+    submit(&mut world, &new);
+    assert_ne!(
+        states(&mut world, 0),
+        [State::Held],
+        "a new command was held"
     );
 }

@@ -1,6 +1,6 @@
 //! Bulk on finite links and disks: fresh reports keep flowing, and every queue ends.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use directory::{ServerId, SiteId};
 use server::Start;
@@ -140,31 +140,35 @@ fn no_backlog_keeps_another_out_of_a_slow_path() {
     }
 }
 
-/// Their spread passes for lag, so credit falls to a packet or two, though the path is idle.
+/// Bug 731. Their spread passed for lag, so credit fell to a packet or two, though the path was idle.
 #[test]
-#[should_panic(expected = "on syncs that vary")]
-fn known_issue_731_a_backlog_is_no_slower_because_some_syncs_are_quick() {
-    let [varied, steady] = [(60, 0), (1, 60)].map(|(longest_sync_ms, added_ms)| {
+fn a_backlog_is_no_slower_because_some_syncs_are_quick() {
+    let clear = |seed, (longest_sync_ms, added_ms)| {
         let shape = Shape {
             longest_sync_ms,
             flush_bytes: 32 << 20,
             delay_a_site: Duration::from_millis(12),
             ..Shape::calm(SITES.into(), 1, 12)
         };
-        let mut world = reporting_as(1, shape);
+        let mut world = reporting_as(seed, shape);
         for id in world.servers() {
             world.inflict(Fault::SlowDisk(id, Duration::from_millis(added_ms)));
         }
         // For flows to learn their paths.
         world.run_for(seconds(20));
         world.inflict(Fault::Backlog(3, 4000));
-        // So that it grows no worse. The slowest of six seeds took 85 s.
         world.run_until_acked(seconds(120))
-    });
-    assert!(
-        varied <= steady,
-        "{varied:?} on syncs that vary, against {steady:?}"
-    );
+    };
+    let runs =
+        [(60, 0), (1, 60)].map(|syncs| Vec::from_iter((1..=8).map(|seed| clear(seed, syncs))));
+    // The first seed showed the bug, so it must also pass by itself.
+    for seeds in [1, 8] {
+        let [varied, steady]: [Duration; 2] = runs.each_ref().map(|it| it[..seeds].iter().sum());
+        assert!(
+            varied <= steady,
+            "{varied:?} on syncs that vary, against {steady:?}, in {runs:?}"
+        );
+    }
 }
 
 /// Vehicle 0 has a page of some 50 kB.
@@ -441,5 +445,145 @@ fn a_leader_that_resumes_amid_the_election_of_its_successor_does_not_spoil_it() 
 
         let waits = world.p99_by_second(began);
         assert!(worst(&waits) <= seconds(1) * 3 / 4, "{seed}: {waits:?}");
+    }
+}
+
+/// Asks 200 times a second for an answer of some 2 kB. Returns how many were answered, of 2,000.
+fn flood_with_small_queries(seed: u64, bytes_per_s: u32) -> u64 {
+    let mut world = with_a_large_page_on(seed, 2);
+    narrow_every_site(&mut world, bytes_per_s);
+    world.run_for(seconds(3));
+    let began = world.now();
+    for _ in 0..2000 {
+        world.query(world.session_of(0), Start::Last(16));
+        world.run_for(Duration::from_millis(5));
+    }
+
+    world.run_for(seconds(6));
+    world.run_until_acked(seconds(60));
+    let (waits, queries) = (world.p99_by_second(began), world.take_queries());
+    println!("{queries:?}: {:.1?}", worst(&waits));
+    assert!(worst(&waits) <= 2 * FRESH_WAIT, "reports waited {waits:?}");
+    queries.answered
+}
+
+/// Bug 1961.
+#[test]
+fn small_answers_take_only_what_fresh_reports_leave_of_a_link() {
+    for seed in 13..21 {
+        assert!(flood_with_small_queries(seed, 125_000) >= 500, "{seed}");
+        assert_eq!(flood_with_small_queries(seed, 2_000_000), 2000, "{seed}");
+    }
+}
+
+/// What is left of bug 1961. The answers are more than the link can carry, but no report is waiting for it.
+#[test]
+#[should_panic(expected = "were refused")]
+fn known_issue_1961_small_queries_are_refused_only_while_fresh_reports_wait() {
+    let mut world = with_a_large_page(2);
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
+    narrow_every_site(&mut world, 125_000);
+    world.run_for(seconds(3));
+    for _ in 0..1000 {
+        world.query(world.session_of(0), Start::Last(16));
+        world.run_for(Duration::from_millis(10));
+    }
+
+    world.run_for(seconds(6));
+
+    let refused = world.take_queries().refused;
+    assert!(refused == 0, "{refused} were refused");
+}
+
+/// Three readers keep asking for a long history, over uplinks of 1 Mbit/s. Returns the world, and who was called slow.
+fn read_a_long_history(seed: u64) -> (World, BTreeSet<ServerId>) {
+    let mut world = with_a_large_page_on(seed, 2);
+    world.push_reports(0, 4500);
+    world.run_until_acked(seconds(60));
+    narrow_every_site(&mut world, 125_000);
+    world.run_for(seconds(5));
+    let (until, mut slow) = (world.now() + seconds(30), BTreeSet::new());
+    while world.now() < until {
+        for _ in world.queries_under_way()..3 {
+            world.query_up_to(5000, world.session_of(0), Start::From(0));
+        }
+        world.run_for(Duration::from_millis(100));
+        slow.extend(world.servers().into_iter().filter(|&id| world.is_slow(id)));
+    }
+    (world, slow)
+}
+
+/// Bug 2048. Each page was as long as its reader could have taken alone, so most were refused.
+#[test]
+fn pages_that_share_a_narrow_uplink_are_short_enough_to_arrive() {
+    for seed in 13..21 {
+        let queries = read_a_long_history(seed).0.take_queries();
+        assert!(
+            queries.answered > 10 * (queries.refused + queries.timed_out),
+            "seed {seed}: {queries:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "were called slow")]
+fn known_issue_2048_long_queries_on_narrow_uplinks_get_no_sound_server_called_slow() {
+    for seed in 13..45 {
+        let (_, slow) = read_a_long_history(seed);
+        assert!(slow.is_empty(), "seed {seed}: {slow:?} were called slow");
+    }
+}
+
+/// Bug 2244. The links are wide and idle, but credit takes several round trips to grow.
+#[test]
+fn a_burst_of_small_queries_is_not_refused_on_far_links() {
+    let shape = Shape {
+        periods_ms: &[1000],
+        delay_a_site: Duration::from_millis(90),
+        flush_bytes: 32 << 20,
+        ..Shape::calm(SITES.into(), 1, 5)
+    };
+    let mut world = reporting_as(13, shape);
+    world.push_reports(0, 100);
+    world.run_until_acked(seconds(20));
+    world.run_for(seconds(3));
+    (0..400).for_each(|_| world.query(world.session_of(0), Start::Last(30)));
+
+    world.run_for(seconds(10));
+
+    let queries = world.take_queries();
+    assert!(queries.refused == 0, "some were refused: {queries:?}");
+    assert_eq!(queries.answered, 400, "{queries:?}");
+}
+
+/// Bug 1962. No disk can keep up with the flushes of the busy shard's fresh reports.
+#[test]
+fn a_busy_shards_flushes_do_not_shut_out_a_quiet_shards_backlog() {
+    for seed in 1..=12 {
+        let shape = Shape {
+            flush_bytes: 16 << 10,
+            ..Shape::calm(SITES.into(), 1, 200)
+        };
+        let mut world = reporting_as(seed, shape);
+        world.is_reporting = false;
+        let (busy, others): (Vec<_>, Vec<_>) =
+            (0..200).partition(|&it| world.shard_of(it) == world.shard_of(0));
+        for id in world.servers() {
+            world.inflict(Fault::SlowDisk(id, Duration::from_millis(300)));
+        }
+        let keep_busy = |world: &mut World, span_s: usize| {
+            for &index in busy.iter().cycle().take(2000 * span_s) {
+                world.push_reports(index, 1);
+                world.run_for(Duration::from_micros(500));
+            }
+        };
+        keep_busy(&mut world, 5);
+        let before = world.acked(others[0]);
+        world.inflict(Fault::Backlog(others[0], 300));
+
+        keep_busy(&mut world, 8);
+
+        assert!(world.acked(others[0]) > before, "seed {seed}");
     }
 }

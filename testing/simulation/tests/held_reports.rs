@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, LogId};
+use directory::{Archive, LogId, ServerId};
 use server::{Query, Request, Start};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -16,9 +16,13 @@ const PARKED_FOR: Duration = Duration::from_secs(3600);
 
 /// Every vehicle has had one report acknowledged.
 fn archiving(seed: u64) -> World {
+    archiving_on(seed, 2)
+}
+
+fn archiving_on(seed: u64, servers_a_site: u16) -> World {
     let shape = Shape {
         are_alike: true,
-        ..Shape::calm(3, 2, VEHICLES)
+        ..Shape::calm(3, servers_a_site, VEHICLES)
     };
     let mut world = World::new(seed, shape);
     world.run_until_whole(LIMIT);
@@ -48,7 +52,7 @@ fn archive_all(world: &mut World) -> Vec<String> {
     names.filter(|it| it.ends_with(".parquet")).collect()
 }
 
-fn give_up(world: &mut World, objects: &[String]) {
+fn find_lost(world: &mut World, objects: &[String]) {
     world.lose_objects(objects);
     for vehicle in 0..VEHICLES {
         _ = world.answer_to(Request::Query(Query::Reports {
@@ -58,6 +62,10 @@ fn give_up(world: &mut World, objects: &[String]) {
         }));
     }
     world.run_for(Duration::from_secs(10));
+}
+
+fn give_up(world: &mut World, objects: &[String]) {
+    find_lost(world, objects);
     world.command(Request::MarkHistoryLost);
     world.run_until_commands_are_done();
 }
@@ -141,4 +149,87 @@ fn a_held_report_from_after_the_loss_is_saved_only_once() {
     wake_all(&mut world);
 
     assert_eq!(world.readable(HOLDER), [1, 2]);
+}
+
+/// Returns the logs of the holder's shard and of its parent, which has the report, and has found its object lost.
+fn split_and_lose(seed: u64) -> (World, LogId, LogId) {
+    let mut world = archiving_on(seed, 6);
+    miss_an_ack(&mut world, HOLDER);
+    let objects = archive_all(&mut world);
+    let parent = LogId::Shard(world.shard_of(HOLDER));
+    split(&mut world);
+    world.run_until_whole(LIMIT);
+    find_lost(&mut world, &objects);
+    let child = LogId::Shard(world.shard_of(HOLDER));
+    (world, child, parent)
+}
+
+/// Three of its holders, without which `spared` keeps its quorum.
+fn most_of(world: &World, log: LogId, spared: LogId) -> Vec<ServerId> {
+    let mut servers = world.holders(log);
+    servers.sort_by_key(|it| [spared, LogId::Control].map(|log| world.holders(log).contains(it)));
+    servers.truncate(3);
+    servers
+}
+
+/// The command cannot end, since the child does not answer.
+fn begin_to_give_up(world: &mut World) {
+    world.command_at_each(Request::MarkHistoryLost);
+    world.run_for(Duration::from_secs(20));
+    world.expect_to_send_again(HOLDER);
+}
+
+fn wake_the_holder(world: &mut World, child: LogId) {
+    world.run_until(LIMIT, |it| {
+        it.leader_of(child).is_none().then(|| "no leader".into())
+    });
+    world.route_to(HOLDER, world.leader_of(child).unwrap());
+    world.inflict(Fault::Offline(HOLDER, Duration::ZERO));
+    world.inflict(Fault::Reboot(HOLDER));
+    world.run_for(Duration::from_secs(40));
+}
+
+/// Bug 1344.
+#[test]
+fn a_child_that_was_down_asks_its_parent_before_it_vouches_for_a_held_report() {
+    let (mut world, child, parent) = split_and_lose(5);
+    let (down, paused) = (
+        most_of(&world, child, parent),
+        most_of(&world, parent, child),
+    );
+    down.iter().for_each(|it| world.inflict(Fault::Kill(*it)));
+    begin_to_give_up(&mut world);
+    paused
+        .iter()
+        .for_each(|it| world.inflict(Fault::Pause(*it)));
+    for server in down {
+        world.inflict(Fault::Restart(server, OnDisk::Kept));
+    }
+
+    wake_the_holder(&mut world, child);
+    paused
+        .iter()
+        .for_each(|it| world.inflict(Fault::Resume(*it)));
+    world.run_for(LIMIT);
+
+    assert_eq!(world.readable(HOLDER), [2]);
+}
+
+#[test]
+#[should_panic(expected = "holds other bytes")]
+fn known_issue_1344_a_leader_that_is_cut_off_from_its_parent_vouches_for_no_held_report() {
+    let (mut world, child, parent) = split_and_lose(5);
+    let cut_off = most_of(&world, parent, child);
+    let mut others = world.servers();
+    others.retain(|it| !cut_off.contains(it));
+    world.inflict(Fault::Partition {
+        from: cut_off,
+        to: others,
+        lasts: LIMIT,
+        one_way: false,
+        stalls: true,
+    });
+    begin_to_give_up(&mut world);
+
+    wake_the_holder(&mut world, child);
 }

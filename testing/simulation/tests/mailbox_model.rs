@@ -203,10 +203,7 @@ impl Model {
     }
 
     fn read_the_feed(&mut self) {
-        let cursor = Cursor {
-            shard: self.world.shard_of(0),
-            after: self.read_to,
-        };
+        let cursor = Cursor::new(self.world.shard_of(0), self.read_to);
         let only_from = self.rng.random_bool(0.5).then(|| "dispatch".into());
         let page = self
             .world

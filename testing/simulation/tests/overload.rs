@@ -190,7 +190,7 @@ fn surge_routes() -> impl Iterator<Item = (u64, &'static str)> {
 }
 
 /// On these routes, one server needs nearly all of the 30 s even if its loop is never idle.
-const FULLEST: [u64; 3] = [9, 33, 39];
+const FULLEST: [u64; 2] = [33, 39];
 
 /// On every one of those routes, with and without ages.
 static SURGES: LazyLock<Vec<(u64, Surge)>> = LazyLock::new(|| {
@@ -227,13 +227,13 @@ fn known_issue_1282_every_surge_keeps_to_its_bounds() {
     }
 }
 
-/// So that bug 1282 grows no worse. None has been seen to miss a bound, but a few in a hundred come near one.
+/// So that bug 1282 grows no worse. A few in a hundred come near a bound.
 #[test]
 fn surges_that_the_loops_have_room_for_keep_to_their_bounds() {
     let is_missed =
         |(seed, it): &&(u64, Surge)| !FULLEST.contains(seed) && !it.keeps_to_its_bounds();
     let missed = Vec::from_iter(SURGES.iter().filter(is_missed));
-    assert!(missed.len() <= 1, "{missed:?}");
+    assert!(missed.is_empty(), "{missed:?}");
     for (seed, Surge { waits, .. }) in &*SURGES {
         assert!(
             waits.iter().all(|it| *it <= seconds(2)),
@@ -250,10 +250,9 @@ fn backlogs_give_way_as_soon_as_a_loop_is_behind() {
     assert!(mean <= Duration::from_millis(700), "{mean:?}");
 }
 
-/// Release 0.1.0 kept to this, and the audit's judge used to ask for it.
+/// Bug 1562. Only a longer queue of vehicles is told to wait for longer.
 #[test]
-#[should_panic(expected = "vehicles were told to wait")]
-fn known_issue_1562_every_refusal_in_an_overload_asks_for_a_wait_of_at_most_3_s() {
+fn every_refusal_in_an_overload_asks_for_a_wait_of_at_most_3_s() {
     for seed in 1..=8 {
         let mut world = half_busy(seed);
         (0..VEHICLES).for_each(|index| with_its_age(&mut world, index));
@@ -278,6 +277,17 @@ fn a_busy_vehicle_that_the_start_of_a_surge_has_delayed_catches_up() {
 }
 
 /// So that bug 1281 grows no worse.
+#[test]
+fn waits_are_normal_within_5_s_of_their_limit_after_a_stall_of_every_server() {
+    let mut world = after_a_stall(1, &[]);
+    let began = world.now();
+    world.run_for(seconds(5));
+    world.run_until_acked(seconds(1));
+    let waits = world.p99_by_second(began);
+    assert!(*waits.last().unwrap() <= NORMAL_WAIT, "{waits:?}");
+}
+
+/// Likewise. The form that excuses no seed is the expected failure below.
 #[test]
 fn waits_are_normal_soon_after_most_stalls_of_every_server() {
     let late = Vec::from_iter((1..=10).filter_map(long_waits_after_a_stall));

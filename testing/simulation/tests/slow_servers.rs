@@ -33,8 +33,12 @@ fn running() -> World {
 }
 
 fn running_as(shape: Shape) -> World {
+    running_from(1, shape)
+}
+
+fn running_from(seed: u64, shape: Shape) -> World {
     let vehicles = shape.vehicles;
-    let mut world = World::new(1, shape);
+    let mut world = World::new(seed, shape);
     world.run_until_whole(seconds(20));
     // A first report waits for a handshake too.
     (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
@@ -113,17 +117,20 @@ fn a_server_that_sends_late_is_routed_round() {
     are_routed_round(running(), &[VICTIM], Health::SlowNetwork, network(LATE));
 }
 
+/// On about a third of seeds it sends bursts while its round trips are late.
 #[test]
 fn a_stall_as_its_link_turns_slow_does_not_leave_the_blame_on_its_cpu() {
-    let mut world = running();
-    world.inflict(Fault::SlowNet(VICTIM, LATE));
-    world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
-    world.run_for(seconds(3));
-    assert_eq!(world.health_of(VICTIM), Some(Health::SlowCpu));
+    for seed in [1, 2, 5, 9, 26, 30] {
+        let mut world = running_from(seed, Shape::calm(5, 3, 150));
+        world.inflict(Fault::SlowNet(VICTIM, LATE));
+        world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
+        world.run_for(seconds(3));
+        assert_eq!(world.health_of(VICTIM), Some(Health::SlowCpu), "{seed}");
 
-    world.inflict(Fault::SlowCpu(VICTIM, Duration::ZERO));
-    world.run_for(seconds(4));
-    assert_eq!(world.health_of(VICTIM), Some(Health::SlowNetwork));
+        world.inflict(Fault::SlowCpu(VICTIM, Duration::ZERO));
+        world.run_for(seconds(4));
+        assert_eq!(world.health_of(VICTIM), Some(Health::SlowNetwork), "{seed}");
+    }
 }
 
 #[test]

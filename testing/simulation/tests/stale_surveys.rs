@@ -53,6 +53,29 @@ fn recover_undoes_no_removal_that_came_after_its_survey_unless_it_names_the_serv
     assert!(world.directory().layout.has_server(stolen));
 }
 
+/// Bug 1982.
+#[test]
+fn recover_drops_no_server_that_was_added_after_its_survey_unless_it_is_told_to() {
+    let (mut world, added) = (running(5), ServerId(6));
+    let stale = order(&mut world, &Wishes::default());
+    let heedless = Wishes {
+        despite_additions: true,
+        ..Wishes::default()
+    };
+    let heedless = order(&mut world, &heedless);
+    world.inflict(Fault::Add(SiteId(6)));
+    world.run_until_whole(TIMEOUT);
+
+    for id in world.servers() {
+        let refusal = world.answer_at(id, stale.clone()).err();
+        assert_eq!(refusal, Some(Refusal::AddedMeanwhile(added)));
+    }
+    assert!(world.directory().layout.has_server(added));
+
+    let refusal = world.answer_at(ServerId(1), heedless).err();
+    assert_eq!(refusal, None);
+}
+
 #[test]
 fn no_order_from_before_an_unsafe_recovery_is_obeyed_after_it() {
     let mut world = running(9);

@@ -20,13 +20,17 @@ const fn seconds(seconds: u64) -> Duration {
 
 /// Five sites of two, with little to do.
 fn reporting(flush_bytes: usize) -> World {
+    reporting_on(1, flush_bytes)
+}
+
+fn reporting_on(seed: u64, flush_bytes: usize) -> World {
     let shape = Shape {
         periods_ms: &[1000],
         flush_bytes,
         log_file_bytes: 4 << 20,
         ..Shape::calm(5, 2, VEHICLES)
     };
-    let mut world = World::new(1, shape);
+    let mut world = World::new(seed, shape);
     world.is_reading = false;
     world.run_until_whole(seconds(20));
     world.route_vehicles_home();
@@ -156,4 +160,19 @@ fn a_site_can_be_lost_while_backlogs_leave_a_starved_follower_behind() {
     let (_, wait) = clear_backlogs(&mut world);
 
     assert!(wait <= seconds(1), "{wait:?}");
+}
+
+/// Bug 1981. The sibling has all of its site's vehicles.
+#[test]
+fn backlogs_do_not_swamp_a_dead_servers_sibling() {
+    for seed in 9..=12 {
+        let mut world = reporting_on(seed, 32 << 20);
+        world.inflict(Fault::CutPower(VICTIM));
+        world.run_for(seconds(10));
+        bring_backlogs(&mut world);
+
+        let (_, wait) = clear_backlogs(&mut world);
+
+        assert!(wait <= Duration::from_millis(500), "seed {seed}: {wait:?}");
+    }
 }

@@ -10,8 +10,9 @@
 //!
 //! The authority remembers nothing that this depends on, so an old copy of its folder is as safe as the latest.
 //!
-//! A group that goes back to copies of its disks loses the roots that it had added since, but their vehicles keep
-//! their prefixes. The root key *reserves* those. A reserved prefix is given out only when it is asked for by number.
+//! A group that goes back to copies of its disks loses the roots that it had added since, and an unsafe recovery can
+//! forget one. Their vehicles keep their prefixes, so the root key *reserves* those. A reserved prefix is given out only
+//! when it is asked for by number.
 
 use std::collections::BTreeMap;
 

@@ -152,6 +152,12 @@ impl Statements {
             .unwrap_or_default()
     }
 
+    /// Whether an unsafe recovery has forgotten the root that a `confirmed` claim names, if these are all the servers'
+    /// statements. Over two thirds of the servers held that claim, and no thief can take it from them.
+    pub fn has_forgotten(&self, confirmed: &crate::PrefixClaim) -> bool {
+        self.unsafe_recoveries().count > 0 && !self.prefixes.has_claim_for(confirmed)
+    }
+
     /// Unless it has a later one.
     pub fn take_mandate(&mut self, signed: &Signed<Mandate>) {
         if self

@@ -126,6 +126,11 @@ impl Credit {
         self.limit
     }
 
+    /// How many bytes may be on their way now.
+    pub fn window(&self) -> usize {
+        if self.rest.is_some() { 1 } else { self.limit }
+    }
+
     /// While this is not zero, a message of any length may be sent.
     pub fn left(&self, now: Duration) -> usize {
         // Only answers raise the pace, so a flow that has stopped getting them sends again.
@@ -134,8 +139,7 @@ impl Credit {
             false => self.spent,
         };
         let burst = (self.limit / self.bursts()).max(self.limit.min(FIRST_MESSAGES * self.message));
-        let limit = if self.rest.is_some() { 1 } else { self.limit };
-        (limit.saturating_sub(self.spent)).min(burst.saturating_sub(ahead))
+        (self.window().saturating_sub(self.spent)).min(burst.saturating_sub(ahead))
     }
 
     fn bursts(&self) -> usize {

@@ -3,7 +3,8 @@
 use std::{fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
-use keys::WallTime;
+use directory::{Bucket, Directory};
+use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{CommandId, CommandSignature, Handled, RootPublic, SessionId, ShardId};
 
@@ -256,7 +257,9 @@ pub enum Refused {
     #[error("its mailbox has another command with that id; use a new key for each command")]
     IdTaken,
     /// By the group's date.
-    #[error("the command has expired already; check this machine's clock")]
+    #[error(
+        "the command has expired already; check this machine's clock, and if it is a repeat that you still want done, use a new key"
+    )]
     Expired,
     /// See [`MAX_LIFE`] and [`MAX_CLOCK_LEAD`].
     #[error(
@@ -309,11 +312,75 @@ pub struct Cursor {
     pub shard: ShardId,
     /// The number of the last change that has been read, or 0.
     pub after: u64,
+    /// Group version 3 adds this to every cursor that an open shard gives out.
+    #[serde(with = "directory::since_v3")]
+    pub reading: Option<Reading>,
+}
+
+/// Which history a cursor's numbers are of. Group time may go back at a loss, so they cannot show that themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reading {
+    /// The group's [history](Directory::history).
+    pub history: u64,
+    /// How many unsafe recoveries the group had had.
+    pub recoveries: u8,
+    /// Stands for the shard's sessions, since another history may give its id to a shard that has others.
+    pub bucket: u32,
+    /// The reader has had every result that the feed first gave up to this number, whatever number it has now.
+    pub had: u64,
+}
+
+impl Reading {
+    /// Of the shard that has `bucket`, in the history that `directory` is of.
+    pub fn new(bucket: Bucket, directory: &Directory) -> Self {
+        Self {
+            history: directory.history(),
+            // The group's count, since a child that is split off again does not inherit its parent's.
+            recoveries: directory.layout.unsafe_recoveries.count,
+            bucket: Self::number_of(bucket),
+            had: 0,
+        }
+    }
+
+    /// For [`Self::bucket`]. No other bucket of its prefix has the same.
+    pub fn number_of(bucket: Bucket) -> u32 {
+        1 << bucket.depth.min(Bucket::MAX_DEPTH) | bucket.low_bits
+    }
+
+    /// Whether the group has had a restore or an unsafe recovery since.
+    pub fn is_from_before_a_loss(&self, directory: &Directory) -> bool {
+        self.history != directory.history()
+            || self.recoveries < directory.layout.unsafe_recoveries.count
+    }
+}
+
+/// A change's number is its group time and then this many bits. So a child's follow its parent's.
+pub const CHANGE_BITS: u32 = 20;
+
+/// Every change from `time` on has a greater number than this.
+pub fn last_change_before(time: GroupTime) -> u64 {
+    time.0.saturating_mul(1 << CHANGE_BITS)
+}
+
+impl Cursor {
+    /// After that change, in whichever history the group has.
+    pub fn new(shard: ShardId, after: u64) -> Self {
+        Self {
+            shard,
+            after,
+            reading: None,
+        }
+    }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:x}", self.shard, self.after)
+        write!(f, "{}", self.shard)?;
+        if let Some(it) = self.reading {
+            let numbers = [it.history, it.recoveries.into(), it.bucket.into(), it.had];
+            numbers.iter().try_for_each(|it| write!(f, "-{it:x}"))?;
+        }
+        write!(f, "-{:x}", self.after)
     }
 }
 
@@ -326,11 +393,24 @@ impl FromStr for Cursor {
     type Err = BadCursor;
 
     fn from_str(text: &str) -> Result<Self, BadCursor> {
-        let (shard, after) = text.split_once('-').ok_or(BadCursor)?;
-        Ok(Self {
-            shard: ShardId(shard.parse().map_err(|_| BadCursor)?),
-            after: u64::from_str_radix(after, 16).map_err(|_| BadCursor)?,
-        })
+        let (shard, numbers) = text.split_once('-').ok_or(BadCursor)?;
+        let numbers = numbers.split('-').map(|it| u64::from_str_radix(it, 16));
+        let numbers: Vec<_> = numbers.collect::<Result<_, _>>().map_err(|_| BadCursor)?;
+        let mut cursor = Self::new(ShardId(shard.parse().map_err(|_| BadCursor)?), 0);
+        match numbers[..] {
+            [after] => cursor.after = after,
+            [history, recoveries, bucket, had, after] => {
+                cursor.after = after;
+                cursor.reading = Some(Reading {
+                    history,
+                    recoveries: recoveries.try_into().map_err(|_| BadCursor)?,
+                    bucket: bucket.try_into().map_err(|_| BadCursor)?,
+                    had,
+                });
+            }
+            _ => return Err(BadCursor),
+        }
+        Ok(cursor)
     }
 }
 

@@ -206,6 +206,12 @@ pub enum Refusal {
         .0.len()
     )]
     Blocked(#[serde(serialize_with = "directory::since_v3::variant")] Vec<SessionId>),
+    /// A recovery would drop a server that its survey did not see. Only the server that was called says so.
+    #[error(
+        "server {0} has been added since this command looked at the group; run it again, with the plan.toml of whoever \
+         added that server as --plan. If a thief keeps adding servers, give --despite-additions"
+    )]
+    AddedMeanwhile(#[serde(serialize_with = "directory::since_v3::variant")] directory::ServerId),
 }
 
 /// Why the store is not known to have a change.

@@ -63,6 +63,8 @@ pub enum Request {
         /// The removed servers that it takes back. A server refuses it if it would undo any other removal, or was planned
         /// before an unsafe recovery. `None`, which is for group version 1, checks neither.
         reinstated: Option<BTreeSet<ServerId>>,
+        /// Every server that its survey heard of. A server refuses it if another is in service. `None` checks nothing.
+        surveyed: Option<BTreeSet<ServerId>>,
     },
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
     Credentials(CredentialList),

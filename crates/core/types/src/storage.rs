@@ -151,6 +151,15 @@ pub enum ProbeStep {
         /// When the group left it, according to a note that it could not be given.
         unnoted: Option<(HistoryRank, u64)>,
     },
+    /// Reads the revoked and replaced keys in the backups of a root that an unsafe recovery forgot, and of its children.
+    RecallKeys {
+        /// One whose id has been given out again.
+        root: ShardId,
+        /// That of the new log, whose own backups are passed over.
+        log_number: u64,
+        /// The last session of the page before.
+        after: Option<wire::SessionId>,
+    },
 }
 
 /// A move away from a store, which the group has not used since.
@@ -191,4 +200,7 @@ pub struct Probed {
     /// After that look too: the shards that have backups in the store.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backed_up: Vec<ShardId>,
+    /// A page of the keys that were recalled, in the order of their sessions. It is empty after the last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<crate::KeyRecord>,
 }

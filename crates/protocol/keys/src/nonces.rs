@@ -10,7 +10,8 @@ use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
 use wire::{Ack, AckNonce, Extras, Prefix, Reply, SealedMail, Secret};
 
-/// 2²⁴ nonces. Each root shard numbers its own grants in its log, so no two ranges are equal.
+/// 2²⁴ nonces. Each shard numbers its own grants in its log, so no two ranges are equal. In a range from a split's
+/// child, the two fields together spell out that shard and number, and the first is no root's prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NonceRange {
     /// That of the root shard whose log granted it.

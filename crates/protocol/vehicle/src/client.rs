@@ -97,13 +97,16 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         let uplink = group
             .to_socket_addrs()
             .and_then(|it| Uplink::new(it.collect()));
-        Ok(Self {
+        let mut client = Self {
             clock: HostClock::open(outbox.directory()),
             vehicle: Vehicle::new(credentials, outbox),
             inbox: None,
             uplink: uplink.map_err(ClientError::Socket)?,
             started: Instant::now(),
-        })
+        };
+        // The date says where each second begins.
+        client.now();
+        Ok(client)
     }
 
     /// The state machine inside, and through it the outbox.
@@ -152,7 +155,8 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
 
     /// Whether reports that were made at these times would have one date, and so lose nothing by being pushed together.
     pub fn dates_alike(&self, first: Instant, last: Instant) -> bool {
-        (first - self.started).as_secs() == (last - self.started).as_secs()
+        self.vehicle
+            .dates_alike(first - self.started, last - self.started)
     }
 
     /// See [`Vehicle::push_urgent`].

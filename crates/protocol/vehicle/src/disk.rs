@@ -144,6 +144,10 @@ impl Outbox for DiskOutbox {
         self.push_dated(report, 0)
     }
 
+    fn on_made_urgent(&mut self) {
+        self.outbox.on_made_urgent();
+    }
+
     fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<io::Error>> {
         PushError::check(report, self.len(), self.capacity)?;
         self.change(|outbox| match outbox.push_dated(report, made) {
@@ -175,6 +179,10 @@ impl Outbox for DiskOutbox {
 
     fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
         self.outbox.with_dated_report(index, read)
+    }
+
+    fn last_dated(&self, latest: u32) -> Option<(usize, u32)> {
+        self.outbox.last_dated(latest)
     }
 
     fn discard_holes(&mut self) -> io::Result<usize> {

@@ -18,6 +18,10 @@ pub trait Outbox {
         self.push(report)
     }
 
+    /// Says that it is for urgent reports, so that release 0.1.0 will never open it.
+    #[doc(hidden)]
+    fn on_made_urgent(&mut self) {}
+
     /// Runs `pushes`, whose reports need be durable only once this returns. Storage that is slow to sync does so once.
     fn together<T>(&mut self, pushes: impl FnOnce(&mut Self) -> T) -> Result<T, Self::Error> {
         Ok(pushes(self))
@@ -38,6 +42,13 @@ pub trait Outbox {
     /// The same, with the report's time, or 0.
     fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
         self.with_report(index, |report| read(report, 0))
+    }
+
+    /// The index and the time of the last report that has a time, and none later than `latest`.
+    fn last_dated(&self, latest: u32) -> Option<(usize, u32)> {
+        let dated = |index| self.with_dated_report(index, |_, made| (index, made));
+        let all = (0..self.len()).filter_map(dated);
+        all.filter(|(_, made)| (1..=latest).contains(made)).max()
     }
 
     /// Removes the holes at the front and counts them. The position stays, so later reports move up. It must

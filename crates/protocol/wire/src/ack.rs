@@ -125,7 +125,7 @@ impl Expected {
 /// to earlier disks and grant it again, the two processes' 48 random bits keep their nonces apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AckNonce {
-    /// That of the root shard that granted the range.
+    /// That of the root shard that granted the range. From 32,768 up, it and `grant` name a child's range.
     pub prefix: Prefix,
     /// The range's number among that shard's grants.
     pub grant: u32,

@@ -2,15 +2,17 @@
 //!
 //! ```text
 //! in an ack:          extra 16 { waiting 1 }
-//! in an empty packet: extra 17 { offset 2 }, extra 18 { id 16 | outcome 1 | result }, or both
+//! in an empty packet: extra 17 { offset 2 }, extra 18 { id 16 | outcome 1 | result } with extra 19 { digest 8 }, or both
 //! its reply:          kind 1 | packet number 2 | nonce 12 | sealed { waiting 1 | label 8 | total 2 | offset 2 | bytes } | tag 16
 //! ```
 //!
 //! No reply is longer than its packet, so a vehicle pads a packet by as much as it wants to fetch.
 
+use sha2::{Digest, Sha256};
+
 use crate::{
-    AckNonce, Buffer, CommandId, Extra, Extras, ExtrasBuf, Malformed, Secret, Tag, Unreadable,
-    reader::Reader,
+    AckNonce, Buffer, CommandId, Envelope, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES, Malformed,
+    Secret, Tag, Unreadable, reader::Reader,
 };
 
 /// The longest result. Its receipt then fits the narrowest path.
@@ -22,6 +24,9 @@ const HEADER_BYTES: usize = 1 + 2 + AckNonce::BYTES;
 const WAITING: u8 = 16;
 const FETCH: u8 = 17;
 const RECEIPT: u8 = 18;
+const DIGEST: u8 = 19;
+/// Beside the longest result, the narrowest path has room for only this much of a receipt's digest.
+const MIN_DIGEST_BYTES: usize = 4;
 
 /// About how long the next envelope is, or 0 if none waits. One byte is all that the shortest packet's ack has room for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,6 +100,25 @@ pub struct Receipt<'a> {
     pub handled: Handled,
     /// The application's bytes, if it is done. At most [`MAX_RESULT_BYTES`].
     pub result: &'a [u8],
+    /// The start of [`digest_of`](Self::digest_of) the command. It is empty if the vehicle does not say.
+    pub digest: &'a [u8],
+}
+
+impl Receipt<'_> {
+    /// Tells a command from any other with its id, by its sender and its [fingerprint](crate::Command::fingerprint).
+    pub fn digest_of(sender: &str, fingerprint: u64) -> [u8; 8] {
+        let hash = Sha256::new().chain_update(fingerprint.to_be_bytes());
+        let hash = hash.chain_update(sender).finalize();
+        *hash.first_chunk().expect("SHA-256 gives 32 bytes")
+    }
+}
+
+impl Envelope<'_> {
+    /// See [`Receipt::digest_of`].
+    pub fn receipt_digest(&self) -> [u8; 8] {
+        let sender = self.sender().map_or("", |it| it.0);
+        Receipt::digest_of(sender, self.command.fingerprint())
+    }
 }
 
 /// What an empty packet asks of its vehicle's mailbox. With neither field it only asks whether a command waits.
@@ -109,7 +133,7 @@ pub struct MailRequest<'a> {
 impl<'a> MailRequest<'a> {
     /// `None` if the extras ask nothing of the mailbox, or have a receipt that cannot be read.
     pub fn in_extras(extras: Extras<'a>) -> Option<Self> {
-        let mut found = None;
+        let (mut found, mut digest) = (None, &[][..]);
         for Extra { kind, value } in extras {
             let mut fields = Reader(value);
             match kind {
@@ -119,10 +143,15 @@ impl<'a> MailRequest<'a> {
                         id: CommandId(fields.array().ok()?),
                         handled: Handled::numbered(fields.u8().ok()?)?,
                         result: Some(fields.0).filter(|it| it.len() <= MAX_RESULT_BYTES)?,
+                        digest: &[],
                     })
                 }
+                DIGEST if (MIN_DIGEST_BYTES..=8).contains(&value.len()) => digest = value,
                 _ => {}
             }
+        }
+        if let Some(receipt) = found.as_mut().and_then(|it| it.receipt.as_mut()) {
+            receipt.digest = digest;
         }
         found
     }
@@ -151,7 +180,15 @@ impl<'a> MailRequest<'a> {
             kind: FETCH,
             value: offset.as_ref().map_or(&[], |it| it),
         });
-        ExtrasBuf::new(fetch.into_iter().chain(receipt)).expect("the longest fit")
+        let others = fetch.into_iter().chain(receipt);
+        let used: usize = others.clone().map(|it| 2 + it.value.len()).sum();
+        let room = MAX_EXTRAS_BYTES.saturating_sub(used + 2);
+        let digest = self.receipt.map(|it| Extra {
+            kind: DIGEST,
+            value: &it.digest[..it.digest.len().min(room)],
+        });
+        let digest = digest.filter(|it| it.value.len() >= MIN_DIGEST_BYTES);
+        ExtrasBuf::new(others.chain(digest)).expect("the longest fit")
     }
 }
 
@@ -181,7 +218,6 @@ pub struct Piece<'a> {
 impl<'a> Piece<'a> {
     /// As much as fits the reply to a packet of `packet_bytes`.
     pub fn of(envelope: &'a [u8], offset: u16, packet_bytes: usize) -> Self {
-        use sha2::{Digest, Sha256};
         let hash = Sha256::digest(envelope);
         let rest = envelope.get(offset.into()..).unwrap_or_default();
         let room = packet_bytes.saturating_sub(PIECE_OVERHEAD_BYTES);

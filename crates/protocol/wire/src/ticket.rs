@@ -25,8 +25,12 @@ impl Features {
     pub const PACKING: Self = Self(0x01);
     /// Reports may have [ages](crate::Making).
     pub const AGES: Self = Self(0x02);
+    /// A vehicle may say that it is [sure](crate::Making::SURE) of a newer report.
+    pub const SURE_POINTERS: Self = Self(0x04);
+    /// All that release 0.2.0 knows.
+    pub const OF_VERSION_2: Self = Self(Self::PACKING.0 | Self::AGES.0);
     /// All that this library knows.
-    pub const ALL: Self = Self(Self::PACKING.0 | Self::AGES.0);
+    pub const ALL: Self = Self(Self::OF_VERSION_2.0 | Self::SURE_POINTERS.0);
 
     /// Whether it includes all of `others`.
     pub fn has(self, others: Self) -> bool {

@@ -78,7 +78,9 @@ impl<'p> Service<'p> {
             .config
             .credentials_dir
             .join(config::ARCHIVE_CREDENTIALS_FILE);
-        storage.open_archives_with(move |url| archive::Store::new(url, &credentials));
+        storage.open_archives_with(move |url| {
+            archive::Store::new(url, &credentials).map(archive::Store::on_credit)
+        });
 
         let source = storage.copy_source();
         let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));

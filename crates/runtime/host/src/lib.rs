@@ -8,6 +8,7 @@ pub mod fs;
 mod scheduler;
 pub mod stderr;
 pub mod sync;
+pub mod tcp;
 pub mod thread;
 pub mod time;
 

@@ -182,16 +182,7 @@ impl Folder {
             locked(&self.damaged).get(&id)?;
             path.set_extension(DAMAGED);
         }
-        let (file, mut bytes) = (LocalFile::open(&path, id).ok()?, vec![0; len]);
-        let (mut at, end) = (offset, file.bytes().min(offset.saturating_add(len as u64)));
-        while at < end {
-            let next = end.min((at + 1).next_multiple_of(SECTOR_BYTES as u64));
-            if let Ok(sector) = file.read_at(at, (next - at) as usize) {
-                bytes[(at - offset) as usize..][..sector.len()].copy_from_slice(&sector);
-            }
-            at = next;
-        }
-        Some(bytes.into())
+        read_remnant(&path, id, offset, len)
     }
 
     /// The pieces that [`Self::salvage`] may have some of.
@@ -485,6 +476,27 @@ fn named_in<T: Ord>(folder: &Path, id_of: impl Fn(&str) -> Option<T>) -> Result<
 /// The bytes of a piece in a folder that no server is using.
 pub fn source_in(folder: &Path, id: PieceId) -> Result<Source<'static>, Error> {
     LocalFile::open(&folder.join(file_name(id)), id)
+}
+
+/// Where a folder may have a piece, or what has been set aside of it.
+pub fn files_in(folder: &Path, id: PieceId) -> [PathBuf; 2] {
+    let path = folder.join(file_name(id));
+    let aside = path.with_extension(DAMAGED);
+    [path, aside]
+}
+
+/// A range of a piece's file, unchecked, with zeros for what is missing or unreadable.
+pub fn read_remnant(path: &Path, id: PieceId, offset: u64, len: usize) -> Option<Bytes> {
+    let (file, mut bytes) = (LocalFile::open(path, id).ok()?, vec![0; len]);
+    let (mut at, end) = (offset, file.bytes().min(offset.saturating_add(len as u64)));
+    while at < end {
+        let next = end.min((at + 1).next_multiple_of(SECTOR_BYTES as u64));
+        if let Ok(sector) = file.read_at(at, (next - at) as usize) {
+            bytes[(at - offset) as usize..][..sector.len()].copy_from_slice(&sector);
+        }
+        at = next;
+    }
+    Some(bytes.into())
 }
 
 /// The bytes of a piece in a file of any name.

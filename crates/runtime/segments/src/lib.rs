@@ -24,7 +24,9 @@ mod source;
 
 pub use error::{Error, WriteError};
 pub use export::Export;
-pub use folder::{Folder, OnChange, file_name, id_of, pieces_in, source_at, source_in};
+pub use folder::{
+    Folder, OnChange, file_name, files_in, id_of, pieces_in, read_remnant, source_at, source_in,
+};
 pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use parity::{derive, derive_part};

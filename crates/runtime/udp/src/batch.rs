@@ -4,6 +4,7 @@ use std::{
     mem,
     net::{IpAddr, SocketAddr},
     ops::Range,
+    time::Duration,
 };
 
 /// The most buffers that one system call moves. A receive that yields fewer has emptied the socket.
@@ -24,6 +25,7 @@ pub struct Incoming {
 pub(crate) struct Arrival {
     pub from: SocketAddr,
     pub to: Option<IpAddr>,
+    pub received_at: Option<Duration>,
     pub bytes: Range<usize>,
     pub truncated: bool,
 }
@@ -34,6 +36,8 @@ pub struct Datagram<'a> {
     pub from: SocketAddr,
     /// The address that it was sent to, if the socket has [`packet_info`](crate::Options::packet_info).
     pub to: Option<IpAddr>,
+    /// By the wall clock and since 1970, if the socket has [`timestamps`](crate::Options::timestamps).
+    pub received_at: Option<Duration>,
     pub bytes: &'a [u8],
     /// It was too long, and `bytes` is only its start.
     pub truncated: bool,
@@ -72,6 +76,7 @@ impl Incoming {
         self.arrivals.iter().map(|arrival| Datagram {
             from: arrival.from,
             to: arrival.to,
+            received_at: arrival.received_at,
             bytes: &self.slots[arrival.bytes.start..]
                 [..arrival.bytes.len().min(self.max_datagram_bytes)],
             truncated: arrival.truncated || arrival.bytes.len() > self.max_datagram_bytes,

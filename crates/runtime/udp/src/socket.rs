@@ -37,6 +37,10 @@ pub struct Options {
     // alone. Off by default, since datagrams from real vehicles never arrive together. Turn it on for a socket whose
     // peers send with GSO. See journal/load-driver.md.
     pub gro: bool,
+    /// Learn when the kernel received each datagram.
+    // It lets a server that was paused date reports rightly. The cost was not measured. Off by default, since only a
+    // server has a use for it. See journal/bug-1783-a-paused-server-dated-reports-late.md.
+    pub timestamps: bool,
 }
 
 impl Default for Options {
@@ -48,6 +52,7 @@ impl Default for Options {
             loopback_only: false,
             gso: false,
             gro: false,
+            timestamps: false,
         }
     }
 }
@@ -111,6 +116,9 @@ impl Socket {
         } else if options.gro {
             // A kernel that cannot do this delivers the same datagrams one by one.
             sys::enable_gro(inner.as_fd()).ok();
+        }
+        if options.timestamps {
+            sys::ask_for_timestamps(inner.as_fd())?;
         }
         if options.loopback_only {
             inner.bind_device(Some(b"lo"))?;

@@ -22,7 +22,7 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
             iov_base: slot.as_mut_ptr().cast(),
             iov_len: slot.len(),
         };
-        envelope.attach(header, size_of::<Address>(), size_of::<Control>());
+        envelope.attach(header, size_of::<Address>(), size_of::<Controls>());
     }
     // SAFETY: each of the `BATCH` headers points to its own envelope and slot, with their true
     // lengths, and all of those outlive the call.
@@ -38,16 +38,14 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
     for (index, (header, envelope)) in headers.iter().zip(envelopes.iter()).take(count).enumerate()
     {
         let (start, length) = (index * incoming.slot_bytes, header.msg_len as usize);
-        let each = envelope
-            .control
-            .train_datagram_bytes()
-            .unwrap_or(length)
-            .max(1);
+        let (received_at, control) = envelope.controls.read();
+        let each = control.train_datagram_bytes().unwrap_or(length).max(1);
         incoming
             .arrivals
             .extend((0..length.max(1)).step_by(each).map(|offset| Arrival {
                 from: envelope.address.read(),
-                to: envelope.control.destination(),
+                to: control.destination(),
+                received_at,
                 bytes: start + offset..start + length.min(offset + each),
                 truncated: header.msg_hdr.msg_flags & libc::MSG_TRUNC != 0,
             }));
@@ -68,11 +66,10 @@ pub fn send(socket: BorrowedFd<'_>, transmits: &[Transmit], bytes: &[u8]) -> io:
             iov_len: payload.len(),
         };
         let address_bytes = envelope.address.write(transmit.to);
+        let control = envelope.controls.alone();
         let control_bytes = match transmit.from {
-            Some(from) => envelope.control.write_source(from),
-            None if transmit.datagrams > 1 => {
-                envelope.control.write_gso(transmit.datagram_bytes() as u16)
-            }
+            Some(from) => control.write_source(from),
+            None if transmit.datagrams > 1 => control.write_gso(transmit.datagram_bytes() as u16),
             None => 0,
         };
         envelope.attach(header, address_bytes, control_bytes);
@@ -135,6 +132,10 @@ pub fn ask_for_packet_info(socket: BorrowedFd<'_>, family_of: SocketAddr) -> io:
     }
 }
 
+pub fn ask_for_timestamps(socket: BorrowedFd<'_>) -> io::Result<()> {
+    set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1)
+}
+
 pub fn enable_gro(socket: BorrowedFd<'_>) -> io::Result<()> {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
@@ -185,7 +186,7 @@ impl Batch {
 /// What one header points to.
 struct Envelope {
     address: Address,
-    control: Control,
+    controls: Controls,
     payload: libc::iovec,
 }
 
@@ -194,7 +195,7 @@ impl Envelope {
         let header = &mut header.msg_hdr;
         header.msg_name = ptr::from_mut(&mut self.address).cast();
         header.msg_namelen = address_bytes as _;
-        header.msg_control = ptr::from_mut(&mut self.control).cast();
+        header.msg_control = ptr::from_mut(&mut self.controls).cast();
         header.msg_controllen = control_bytes as _;
         header.msg_iov = &mut self.payload;
         header.msg_iovlen = 1;
@@ -251,14 +252,57 @@ impl Address {
     }
 }
 
-/// Room for one control message, which is all that we ask for or send. See `ip(7)`, `ipv6(7)` and `udp(7)`.
+/// All that we ask for or send: one control message, before which the kernel may put a timestamp.
 #[repr(C)]
+union Controls {
+    alone: Control,
+    stamped: Stamped,
+}
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Stamped {
+    header: libc::cmsghdr,
+    time: libc::timeval,
+    next: Control,
+}
+
+// SAFETY: `CMSG_SPACE` is only arithmetic.
+const _: () = assert!(
+    offset_of!(Stamped, next)
+        == unsafe { libc::CMSG_SPACE(size_of::<libc::timeval>() as _) } as usize
+);
+
+impl Controls {
+    fn read(&self) -> (Option<Duration>, &Control) {
+        // SAFETY: both variants are plain integers, and every byte began as zero.
+        let (alone, Stamped { header, time, next }) = unsafe { (&self.alone, &self.stamped) };
+        if (header.cmsg_level, header.cmsg_type) != (libc::SOL_SOCKET, libc::SO_TIMESTAMP) {
+            return (None, alone);
+        }
+        let seconds = u64::try_from(time.tv_sec).ok().map(Duration::from_secs);
+        (
+            seconds.map(|it| it + Duration::from_micros(time.tv_usec as u64)),
+            next,
+        )
+    }
+
+    fn alone(&mut self) -> &mut Control {
+        // SAFETY: as for `read`.
+        unsafe { &mut self.alone }
+    }
+}
+
+/// See `ip(7)`, `ipv6(7)` and `udp(7)`.
+#[repr(C)]
+#[derive(Clone, Copy)]
 struct Control {
     header: libc::cmsghdr,
     info: ControlData,
 }
 
 #[repr(C)]
+#[derive(Clone, Copy)]
 union ControlData {
     v4: libc::in_pktinfo,
     v6: libc::in6_pktinfo,

@@ -371,6 +371,9 @@ pub struct Recover {
     /// The only removals that it may undo. It is left out on group version 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reinstated: Option<BTreeSet<ServerId>>,
+    /// Every server that its survey heard of, so that it drops none that was added since. It needs group version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub surveyed: Option<BTreeSet<ServerId>>,
 }
 
 impl From<Recover> for types::Request {
@@ -383,6 +386,7 @@ impl From<Recover> for types::Request {
             archive: body.archive.map(Box::new),
             mandate: body.mandate.map(Box::new),
             reinstated: body.reinstated,
+            surveyed: body.surveyed,
         }
     }
 }

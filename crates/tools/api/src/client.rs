@@ -344,11 +344,12 @@ impl Client {
 
     /// This server's copy, which needs no quorum and may lag.
     pub fn directory(&self) -> Result<PublicDirectory, Error> {
+        self.call(Self::with_version(self.request(Method::GET, "directory")))
+    }
+
+    pub(crate) fn with_version(request: RequestBuilder) -> RequestBuilder {
         let version = u8::from(directory::GroupVersion::CURRENT).to_string();
-        self.call(
-            self.request(Method::GET, "directory")
-                .header(VERSION_HEADER, version),
-        )
+        request.header(VERSION_HEADER, version)
     }
 
     /// What this server says of itself. It fails as [`Self::health`] does.

@@ -8,7 +8,9 @@ use reqwest::Method;
 use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use types::mail;
-pub use types::mail::{Action, Cursor, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Refused, State, Totals};
+pub use types::mail::{
+    Action, Cursor, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Reading, Refused, State, Totals,
+};
 pub use wire::{Command, CommandId, Handled};
 use wire::{CommandSignature, RootKey, SessionId};
 
@@ -154,9 +156,12 @@ pub struct Commands {
     /// Of the feed: a result that came after the cursor has been forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub results_missed: bool,
-    /// With that, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than on its first page.
+    /// With that, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than in its first `now`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_missed: Option<CursorText>,
+    /// Of the feed, with no cursor: the place that every shard has reached. What was forgotten before it, a new reader never missed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub now: Option<CursorText>,
 }
 
 /// One command for one vehicle.
@@ -276,6 +281,6 @@ impl Client {
     pub fn command_feed(&self, cursor: Option<Cursor>) -> Result<Commands, Error> {
         let cursor = cursor.map(CursorText);
         let request = self.request(Method::GET, "commands/feed");
-        self.call(request.query(&FeedQuery { cursor }))
+        self.call(Self::with_version(request).query(&FeedQuery { cursor }))
     }
 }

@@ -94,10 +94,12 @@ impl From<types::ListedVehicle> for ListedVehicle {
         let last = latest.as_ref().and_then(|it| it.as_ref().ok());
         let made_ms = |it: &LatestReport| it.making.made_ms(it.received.0);
         // A vehicle whose clock or numbers have gone back may point at an old report.
-        let is_newer =
-            |it: &LatestReport| Some(made_ms(it) + LatestReport::MAX_ERROR_MS) >= last.map(made_ms);
+        let is_sure = last.is_some_and(|it| it.making.is_sure());
+        let is_newer = |it: &LatestReport| {
+            is_sure || Some(made_ms(it) + LatestReport::MAX_ERROR_MS) >= last.map(made_ms)
+        };
         let newest = newest.filter(|it| it.as_ref().map_or(true, is_newer));
-        let places_back = last.map_or(0, |it| it.making.overtaken_by);
+        let places_back = last.map_or(0, |it| it.making.places_back());
         let report = |it: LatestReport, places_back: u32| Report {
             seq: summary.reports.saturating_sub(1 + u64::from(places_back)),
             received: it.received,

@@ -12,13 +12,23 @@ use wire::Prefix;
 
 use crate::{Authority, Error, Paths, files};
 
-/// What must outlive a root that a restore has undone, until its site is added again.
+/// What must outlive a root that a restore or an unsafe recovery has undone, until its site is added again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LostPrefix {
     /// The only one that may have it again.
     pub site: Option<Site>,
     pub keys: Vec<KeyRecord>,
+}
+
+impl LostPrefix {
+    /// Its zone may have changed.
+    pub fn is_for(&self, site: Option<&Site>) -> bool {
+        match self.site.as_ref().zip(site) {
+            Some((lost, site)) => lost.is_same_place(site),
+            None => self.site.as_ref() == site,
+        }
+    }
 }
 
 impl Authority {
@@ -52,6 +62,14 @@ impl Authority {
             file if file.exists() => files::read_json(&file),
             _ => Ok(BTreeMap::new()),
         }
+    }
+
+    /// Keeps `prefix` for `site`, with any keys that an earlier loss has left.
+    pub fn note_lost_prefix(&self, prefix: Prefix, site: Option<Site>) -> Result<(), Error> {
+        let _lock = self.lock()?;
+        let mut lost = self.lost_prefixes()?;
+        lost.entry(prefix).or_default().site = site;
+        files::write_secret_json(&lost_file(self.paths()), &lost)
     }
 
     /// The sites and servers on record, and each root where it began.

@@ -37,6 +37,16 @@ pub enum Delivery {
 }
 
 impl Delivery {
+    /// For a feed, which may be given a command to run, and may keep cursors.
+    pub fn of_feed(exec: Option<String>, keeps_cursors: bool) -> anyhow::Result<Self> {
+        let delivery = exec.map_or_else(Self::to_stdout, |line| Ok(Self::to_command(line)))?;
+        ensure!(
+            !(keeps_cursors && matches!(delivery, Self::DeletedFile(_))),
+            "the output's file has been deleted, so nothing was read; open it again for each run, with `>> FILE` inside any loop"
+        );
+        Ok(delivery)
+    }
+
     pub fn to_command(line: String) -> Self {
         Self::Command {
             line,
@@ -73,7 +83,7 @@ impl Delivery {
     }
 
     pub fn can_confirm(&self) -> bool {
-        !matches!(self, Self::Stream(_))
+        !matches!(self, Self::Stream(_) | Self::DeletedFile(_))
     }
 
     pub fn write(&mut self, lines: &[u8]) -> anyhow::Result<()> {

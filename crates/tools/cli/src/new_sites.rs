@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use api::{Client, KeyRecord, Refusal};
+use api::{Client, KeyRecord, PublicDirectory, Refusal};
 use authority::Authority;
 use directory::{Layout, LayoutError, PrefixClaim, PrefixClaims, Region, Site, SiteId};
 use wire::Prefix;
@@ -37,19 +37,14 @@ pub fn without_a_shard(
     sites
 }
 
-/// The prefix that `site` had before a restore, if it has yet to be given back.
+/// The prefix that `site` had before it was lost, if that has yet to be given back.
 pub fn prefix_kept_for(
     authority: &Authority,
     site: Option<&Site>,
     claims: &PrefixClaims,
 ) -> anyhow::Result<Option<Prefix>> {
-    let is_the_site = |lost: Option<&Site>| match lost.zip(site) {
-        Some((lost, site)) => lost.is_same_place(site),
-        None => lost == site,
-    };
     let mut lost = authority.lost_prefixes()?.into_iter();
-    let kept =
-        lost.find(|(prefix, it)| is_the_site(it.site.as_ref()) && claims.awaits_its_site(*prefix));
+    let kept = lost.find(|(prefix, it)| it.is_for(site) && claims.awaits_its_site(*prefix));
     Ok(kept.map(|(prefix, _)| prefix))
 }
 
@@ -60,8 +55,8 @@ pub fn add_shard(
     site: SiteId,
     is_starting: bool,
 ) -> anyhow::Result<PrefixClaim> {
+    let seen = reserve_forgotten_prefixes(authority, group)?;
     let waits_until = Instant::now() + STEP_TIMEOUT / 2;
-    let seen = group.latest_directory()?;
     let reserved = prefix_kept_for(
         authority,
         seen.layout.sites.get(&site),
@@ -92,6 +87,61 @@ pub fn add_shard(
     confirm(authority, group, claim)
 }
 
+/// Keeps each prefix that an unsafe recovery has forgotten for the site that had it, whose vehicles still have their
+/// sessions. That site's next shard then knows that it lacks their reports. Returns the directory as it is afterwards.
+fn reserve_forgotten_prefixes(
+    authority: &Authority,
+    group: &mut Group,
+) -> anyhow::Result<PublicDirectory> {
+    let seen = group.latest_directory()?;
+    let (layout, claims) = (&seen.layout, &seen.signed.prefixes);
+    let is_forgotten = |it: &&PrefixClaim| {
+        layout.unsafe_recoveries.count > 0
+            && layout.may_yet_add(it.prefix)
+            && claims.confirmed(it.prefix).is_none()
+    };
+    let on_record = authority.prefixes_beside(claims);
+    let forgotten = Vec::from_iter(on_record.iter().filter(is_forgotten));
+    if forgotten.is_empty() {
+        return Ok(seen);
+    }
+    let sites = BTreeMap::from_iter(authority.plan().numbered_sites());
+    for claim in &forgotten {
+        reserve(
+            authority,
+            group,
+            claim.prefix,
+            sites.get(&claim.home).copied(),
+        )?;
+    }
+    repeat("the servers did not hear of a reserved number", || {
+        let seen = group.latest_directory()?;
+        let has_all = (forgotten.iter()).all(|it| seen.signed.prefixes.is_reserved(it.prefix));
+        Ok(has_all.then_some(seen))
+    })
+}
+
+fn reserve(
+    authority: &Authority,
+    group: &mut Group,
+    prefix: Prefix,
+    site: Option<&Site>,
+) -> anyhow::Result<()> {
+    // The record comes first, since nothing else could give the prefix back.
+    authority.note_lost_prefix(prefix, site.cloned())?;
+    let (root, name) = (prefix.root(), site.map_or("its site", |it| &it.name));
+    record(authority, group, PrefixClaim::reservation(prefix)).with_context(|| {
+        format!(
+            "an unsafe recovery forgot shard {root}, and its number could not be kept for {name}; if any server runs an \
+             earlier release, upgrade it"
+        )
+    })?;
+    println!(
+        "an unsafe recovery forgot shard {root}, so its reports are lost, and only {name} gets that number again"
+    );
+    Ok(())
+}
+
 /// The claims that an interrupted `add` has left, whether or not their sites still have servers.
 pub fn unconfirmed(layout: &Layout, claims: &PrefixClaims) -> Vec<PrefixClaim> {
     let is_unfinished = |claim: &&PrefixClaim| {
@@ -114,15 +164,20 @@ pub fn confirm(
     ensure!(
         lost.as_ref()
             .map_or(!seen.signed.prefixes.is_reserved(claim.prefix), |it| it
-                .site
-                .as_ref()
-                == home),
+                .is_for(home)),
         "shard {} was lost in a restore, and the records here do not give it to this site; use the authority's \
          folder that the restore was run with",
         claim.prefix.root()
     );
-    let confirmed = publish(authority, group, claim)?;
     let mut keys = lost.map_or(Vec::new(), |it| it.keys);
+    if let Some(ended) = crate::archiving::recall_ended_keys(group, &seen, &claim)? {
+        keys.extend(ended);
+        // The forgotten site was added from another copy of the authority's folder.
+        if !seen.signed.prefixes.is_reserved(claim.prefix) {
+            reserve(authority, group, claim.prefix, home)?;
+        }
+    }
+    let confirmed = publish(authority, group, claim)?;
     // Those keys are older than a block that was made while the site was lost, and must not end it.
     let latest = BTreeMap::from_iter(keys.iter().map(|it| (it.session, it.clone())));
     for first in seen.blocked_names.sessions_under(claim.prefix) {
@@ -162,11 +217,7 @@ fn publish(
     group: &mut Group,
     claim: PrefixClaim,
 ) -> anyhow::Result<PrefixClaim> {
-    let signed = authority.sign(claim);
-    repeat("the control group did not record it", || {
-        let progress = group.ask(|server| server.claim_prefix(&signed))?;
-        Ok(progress.is_done().then_some(()))
-    })?;
+    record(authority, group, claim)?;
     // The record here may be old, and one server may be lying, so each server that any of them names is counted.
     let mut servers = authority.plan().members_in_service()?;
     repeat(
@@ -197,6 +248,14 @@ fn publish(
                 .filter(|_| asked.iter().eq(servers.keys())))
         },
     )
+}
+
+fn record(authority: &Authority, group: &mut Group, claim: PrefixClaim) -> anyhow::Result<()> {
+    let signed = authority.sign(claim);
+    repeat("the control group did not record it", || {
+        let progress = group.ask(|server| server.claim_prefix(&signed))?;
+        Ok(progress.is_done().then_some(()))
+    })
 }
 
 fn repeat<T>(

@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use directory::{
-    BlockedNames, GroupVersion, Layout, LogId, Recovery, ReplicaReports, ReplicaStage, ServerId,
+    BlockedNames, GroupVersion, Layout, LogId, PrefixClaims, Recovery, ReplicaReports,
+    ReplicaStage, ServerId,
 };
 use keys::SeriesSecret;
 use wire::ShardId;
@@ -97,7 +98,9 @@ impl<'a> Findings<'a> {
         folder.check_root(&roll.seen)?;
         let mut signed = Verified::of(folder, &roll.seen);
         let on_record = folder.prefixes_beside(&signed.prefixes);
-        signed.0.prefixes.merge(&on_record);
+        let standing = on_record.iter().filter(|it| !signed.has_forgotten(it));
+        let standing = PrefixClaims::from_iter(standing.map(|it| folder.sign(*it)));
+        signed.0.prefixes.merge(&standing);
         roll.layout.unsafe_recoveries = signed.unsafe_recoveries();
         (roll.layout.removed).extend(signed.unsafe_recoveries().servers);
         roll.list_added_roots(&signed.prefixes)?;
@@ -219,6 +222,25 @@ impl Plan<'_> {
         })
     }
 
+    /// Every server that is kept, removed or knowingly left out. `None` if any other may be dropped.
+    fn surveyed(&self) -> Option<BTreeSet<ServerId>> {
+        let Findings { wishes, roll, .. } = &self.0;
+        let layouts = roll.seen.iter().map(|it| &it.layout).chain([&roll.layout]);
+        let ids = layouts.flat_map(|it| it.members.keys().chain(&it.removed));
+        (!wishes.despite_additions).then(|| ids.copied().collect())
+    }
+
+    /// For the last moment before the order. Earlier releases' servers do not check this, and one that has yet to hear
+    /// of the addition would take the order, and pass it on to those that have.
+    pub fn check_none_was_added(&self, group: &impl Servers) -> Result<()> {
+        let Some(surveyed) = self.surveyed() else {
+            return Ok(());
+        };
+        let mut seen = (group.directories(&self.roll().layout.in_service())).into_values();
+        let added = seen.find_map(|it| it.layout.server_beyond(&surveyed));
+        added.map_or(Ok(()), |id| Err(api::Refusal::AddedMeanwhile(id).into()))
+    }
+
     /// `secret` is that of the cure which follows [`Self::signed`].
     pub fn sign(&self, folder: &impl Folder, secret: SeriesSecret, keep: KeepArchive) -> Order {
         let Findings {
@@ -242,6 +264,7 @@ impl Plan<'_> {
             blocked_names.merge(&directory.blocked_names);
         }
         let is_finalised = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V2);
+        let is_checked = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V3);
         let body = api::Recover {
             secret,
             recovery: folder.sign(recovery),
@@ -250,6 +273,7 @@ impl Plan<'_> {
             archive: archive.filter(|_| keeps_archive),
             mandate: None,
             reinstated: is_finalised.then(|| wishes.reinstated()),
+            surveyed: self.surveyed().filter(|_| is_checked),
         };
         Order {
             body,

@@ -61,7 +61,8 @@ impl Records {
     }
 
     /// If the group has been restored, a claim that only this folder has is of a history that was undone. It must not be
-    /// confirmed again, since its log is gone, and nor may its prefix go to another site.
+    /// confirmed again, since its log is gone, and nor may its prefix go to another site. One that an unsafe recovery has
+    /// forgotten is only left out, since `add` reserves that, and notes whose it is.
     fn claims_again(&self, signed: &Statements, is_stolen: bool) -> Vec<PrefixClaim> {
         let (ours, theirs) = (&self.confirmed_claims, &signed.prefixes);
         let is_forged = |claim: &PrefixClaim| {
@@ -75,12 +76,16 @@ impl Records {
                 || theirs.is_reserved(claim.prefix)
                 || theirs.has_rival_of(claim);
             match is_undone {
-                true => PrefixClaim::reservation(claim.prefix),
-                false => *claim,
+                true => Some(PrefixClaim::reservation(claim.prefix)),
+                false => Some(*claim).filter(|it| !signed.has_forgotten(it)),
             }
         };
         (theirs.iter().copied().filter(|it| !is_forged(it)))
-            .chain(ours.iter().filter(|it| !theirs.contains(it)).map(kept))
+            .chain(
+                ours.iter()
+                    .filter(|it| !theirs.contains(it))
+                    .filter_map(kept),
+            )
             .collect()
     }
 }

@@ -17,6 +17,7 @@ pub struct Wishes {
     pub vouch: Option<String>,
     pub abandon: Vec<ShardId>,
     pub unblock_names: bool,
+    pub despite_additions: bool,
 }
 
 impl Wishes {

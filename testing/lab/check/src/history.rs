@@ -67,11 +67,12 @@ impl<'a> History<'a> {
         let mut sessions = Vec::new();
         let (mut due, mut sent) = (0, Highest::default());
         let (mut packets, mut answers) = (Vec::new(), Vec::new());
-        let mut urgent_places = Vec::new();
+        let (mut urgent_places, mut confirmed) = (Vec::new(), Vec::new());
         for &Item { at, ref what, .. } in seen {
             match what {
                 Seen::Enrolled(session) => sessions.push(*session),
                 Seen::Due { .. } => due += 1,
+                Seen::WelcomedAt(position) => confirmed.push((at, position.next)),
                 Seen::UrgentAcked { after } => {
                     urgent_places.push(after.saturating_add(urgent_places.len() as u64));
                 }
@@ -114,7 +115,6 @@ impl<'a> History<'a> {
         };
 
         packets.sort_by_key(|(_, packet)| (packet.key, packet.number));
-        let mut acknowledged = Highest::default();
         for answer in &mut answers {
             let named = (answer.ack.key, answer.ack.packet);
             let first = packets.partition_point(|(_, packet)| (packet.key, packet.number) < named);
@@ -122,10 +122,12 @@ impl<'a> History<'a> {
                 .get(first)
                 .copied()
                 .filter(|(_, packet)| (packet.key, packet.number) == named);
-            acknowledged.raise(
-                answer.at,
-                answer.position().map_or(0, |position| position.next),
-            );
+            confirmed.extend(answer.position().map(|position| (answer.at, position.next)));
+        }
+        confirmed.sort_by_key(|&(at, _)| at);
+        let mut acknowledged = Highest::default();
+        for (at, reports) in confirmed {
+            acknowledged.raise(at, reports);
         }
 
         // In a group that outlives the run, the ack that opens a session says what earlier runs left in it.

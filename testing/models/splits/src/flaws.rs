@@ -29,6 +29,13 @@ pub enum Flaw {
     OpensBeforeTheLastPage,
     OpenLeavesOutRekeys,
 
+    /// A child grants nonces before any `Close` has chosen it from the logs with its id.
+    GrantsBeforeOpening,
+    /// `Open` sets the number of a child's next grant, which undoes what an unsafe recovery skipped.
+    OpenTakesTheParentsGrants,
+    /// A child's ranges of nonces are known by its share of the sessions, and not by its id.
+    RangesGoByBuckets,
+
     /// A parent that may have lost its `Close` takes reports until it closes in the usual way.
     RepairsWithoutClosing,
     /// It looks for its children in a directory from before the unsafe recovery.
@@ -74,7 +81,10 @@ impl Flaw {
             OpensBeforeTheLastPage => EachNumberIsAcceptedOnce,
             ParentAnswersQueries | QueryTrustsTheParentsCount => QueriesHaveNoGaps,
             NewImportForgetsTheOldEnd | ChildIgnoresTheCursorsPosition => TheFeedHasNoGaps,
-            CloseFreezesTheLedger => NoNonceIsGrantedTwice,
+            CloseFreezesTheLedger
+            | GrantsBeforeOpening
+            | OpenTakesTheParentsGrants
+            | RangesGoByBuckets => NoNonceIsGrantedTwice,
             ParentAnswersCalls | OpenLeavesOutRekeys | OpensOnAnyDirectory => {
                 RetiredKeysStayRetired
             }

@@ -4,16 +4,13 @@
 //! which covers every loss, repeat and wrong route. A leader may go by another directory at each step, since it may
 //! be another server, or one that has come back with an old disk.
 
-use directory::Phase;
+use directory::{GRANT_BITS, Phase, nonce_range};
 
 use crate::{
     Flaw, Scenario,
     control::Directory,
     state::{Close, Command, Import, Life, Log, LogNumber, SESSIONS, Session, Shard, State},
 };
-
-/// An unsafe recovery skips to the next multiple of this, which is more than a run grants.
-const GRANTS_A_RECOVERY: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -85,7 +82,10 @@ impl Scenario {
         {
             offer(Step::Answer);
         }
-        if log.parent.is_none() && state.record.granted.count_ones() < self.bounds.grants {
+        let grants = log.shard.has_opened || self.has(Flaw::GrantsBeforeOpening);
+        // Only a repeat is worth a second grant.
+        let is_repeated = |range| range == self.next_range(&state.logs, log);
+        if grants && self.bounds.grants && state.record.granted.is_none_or(is_repeated) {
             offer(Step::GrantNonces);
         }
     }
@@ -166,6 +166,9 @@ impl Scenario {
                 self.begin_import(&mut shard, &parent);
                 (shard.keys, shard.has_opened) = (parent.keys, true);
                 shard.keys.is_rekeyed &= !self.has(Flaw::OpenLeavesOutRekeys);
+                if self.has(Flaw::OpenTakesTheParentsGrants) {
+                    shard.grants = parent.grants;
+                }
                 let directory = &state.directories[directory];
                 shard.keys.series = shard.keys.series.max(directory.series);
                 if !self.has(Flaw::OpensAgainWithoutClosing) {
@@ -176,7 +179,7 @@ impl Scenario {
                 state.logs[number].life = Life::Running;
                 shard.keys.series = state.series;
                 if shard.close.is_none() || !self.has(Flaw::CloseFreezesTheLedger) {
-                    shard.grants = state.record.unsafe_recoveries * GRANTS_A_RECOVERY;
+                    shard.grants = u32::from(state.record.unsafe_recoveries) << GRANT_BITS;
                 }
                 if !self.has(Flaw::RepairsWithoutClosing) {
                     self.close_again(state, number, &mut shard, &state.directories[directory]);
@@ -205,13 +208,29 @@ impl Scenario {
                     .for_each(|it| call.answered[it] = true);
             }
             Step::GrantNonces => {
-                let (range, record) = (1 << shard.grants, &mut state.record);
-                record.has_granted_twice |= record.granted & range != 0;
-                record.granted |= range;
+                let earlier = state
+                    .record
+                    .granted
+                    .replace(self.next_range(&state.logs, &log));
+                state.record.has_granted_twice |= earlier.is_some();
                 shard.grants += 1;
             }
         }
         state.logs[number].shard = shard;
+    }
+
+    fn next_range(&self, logs: &[Log], log: &Log) -> (u16, u32) {
+        let name = match self.has(Flaw::RangesGoByBuckets) {
+            true => {
+                logs.iter()
+                    .find(|it| it.bucket == log.bucket)
+                    .unwrap_or(log)
+                    .id
+            }
+            false => log.id,
+        };
+        let range = nonce_range(name, log.shard.grants).expect("its numbers are small");
+        (range.prefix.0, range.grant)
     }
 
     /// Unless it is already under way. Sessions that only a lost `Close` had are left, so its end must be too.

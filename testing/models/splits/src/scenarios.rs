@@ -24,7 +24,7 @@ pub struct Bounds {
     /// Pairs of children. A second pair follows one that was dropped, or splits a child.
     pub listings: usize,
     pub reports: u8,
-    pub grants: u32,
+    pub grants: bool,
     /// A run has one of these.
     pub commands: &'static [Command],
     pub reader: bool,
@@ -115,11 +115,15 @@ pub fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 one_loss(Bounds {
                     reports: 1,
                     commands,
-                    grants: 2,
+                    grants: true,
                     ..one_split
                 }),
             ),
-            vec![CloseFreezesTheLedger, OpensOnAnyDirectory],
+            vec![
+                CloseFreezesTheLedger,
+                OpensOnAnyDirectory,
+                OpenTakesTheParentsGrants,
+            ],
         ),
         (
             scenario(
@@ -151,6 +155,7 @@ pub fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 parted,
                 one_loss(Bounds {
                     reports: 1,
+                    grants: true,
                     control_is_lost: true,
                     ..two_splits
                 }),
@@ -159,6 +164,7 @@ pub fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 OpenOutrunsTheDirectory,
                 ChildrenAreNotListedAgain,
                 EarlierChildrenAreDeleted,
+                RangesGoByBuckets,
             ],
         ),
         (
@@ -196,6 +202,7 @@ pub fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                     parted,
                     Bounds {
                         reports: 1,
+                        grants: true,
                         recover: true,
                         ..two_splits
                     },
@@ -205,6 +212,7 @@ pub fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 AnyChildMayImport,
                 CloseNamesIdsAndNotLogs,
                 NoChildIsReplaced,
+                GrantsBeforeOpening,
             ],
         ),
     ]

@@ -52,8 +52,8 @@ pub enum Life {
 pub struct Shard {
     pub sessions: [Session; SESSIONS],
     pub keys: Keys,
-    /// The number of the next range of nonces. Only the root's is used.
-    pub grants: u8,
+    /// The number of the next range of nonces.
+    pub grants: u32,
     /// The position of the last report of any shard before it. Positions count the reports of the whole run.
     pub inherited_until: u8,
     /// The same, with its own reports too.
@@ -116,8 +116,8 @@ pub struct Record {
     /// For each session, a bit for each report that has been acknowledged, and not lost by an unsafe recovery.
     pub saved: [u8; SESSIONS],
     pub reports: u8,
-    /// A bit for each range of nonces.
-    pub granted: u16,
+    /// The first range of nonces that any shard has granted.
+    pub granted: Option<(u16, u32)>,
     pub unsafe_recoveries: u8,
     pub recover: Recover,
     pub has_lost_directories: bool,

@@ -26,10 +26,11 @@ impl Spell<'_> {
         if rng.random_bool(0.05) {
             let bytes_per_s = 5_000 << rng.random_range(0..6);
             (self.world).inflict(Fault::NarrowSite(site, Some(bytes_per_s)));
-            self.later(
-                ms(rng.random_range(500..15_000)),
-                Fault::NarrowSite(site, None),
-            );
+            let lasts = ms(rng.random_range(500..15_000));
+            self.later(lasts, Fault::NarrowSite(site, None));
+            let ends = self.world.now() + lasts;
+            let uplink = self.world.network.site_uplinks.entry(site).or_default();
+            uplink.widens_at = uplink.widens_at.max(Some(ends));
         }
     }
 }

@@ -78,6 +78,8 @@ pub(super) fn roll_forward(world: &mut World) {
 /// Does whatever the spells have left undone.
 pub(super) fn finish(world: &mut World) {
     if !world.is_finalised() {
+        // A scrub may have put a server out since the group was last whole.
+        world.run_until_whole(WHOLE_WITHIN);
         roll_forward(world);
         assert!(world.finalise(), "a whole group cannot be finalised");
         world.run_until_whole(WHOLE_WITHIN);
@@ -87,4 +89,35 @@ pub(super) fn finish(world: &mut World) {
         let id = world.servers().into_iter().find(is_unmarked)?;
         Some(format!("the previous release could start on server {id}"))
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Calls, DiskFault, Effect, Shape};
+
+    #[test]
+    fn finalising_waits_for_a_server_that_is_opening_its_log() {
+        let shape = Shape {
+            founded_on: GroupVersion::V1,
+            ..Shape::calm(5, 1, 4)
+        };
+        let mut world = World::new(1, shape);
+        world.run_until_whole(WHOLE_WITHIN);
+        roll_forward(&mut world);
+        let (id, failing) = (
+            ServerId(4),
+            DiskFault::of(Calls::Syncs, "log/", Effect::Fail(5)),
+        );
+        world.is_reporting = true;
+        world.inflict(Fault::FailDisk(id, failing));
+        world.run_until(WHOLE_WITHIN, |world| {
+            (world.machines[&id].running()).map(|_| "it is still in service".into())
+        });
+        world.inflict(Fault::MendDisk(id));
+        assert!(!world.finalise());
+
+        finish(&mut world);
+        assert!(world.is_finalised());
+    }
 }

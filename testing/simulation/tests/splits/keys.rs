@@ -114,9 +114,9 @@ fn a_name_that_was_blocked_and_then_given_a_key_is_not_revoked_again_by_a_split(
     }
 }
 
+/// Bug 1621.
 #[test]
-#[should_panic(expected = "it has no nonces")]
-fn known_issue_1621_a_server_that_restarts_gets_nonces_though_only_a_child_has_a_quorum() {
+fn a_server_that_restarts_gets_nonces_though_only_a_child_has_a_quorum() {
     let mut world = reporting(1, shape(5, 1));
     let roots = Vec::from_iter(world.directory().layout.roots());
     let sites = Vec::from_iter(world.directory().layout.sites.keys().copied());
@@ -142,8 +142,7 @@ fn known_issue_1621_a_server_that_restarts_gets_nonces_though_only_a_child_has_a
         .unwrap();
     let survivor = *servers.iter().find(|it| !dead.contains(it)).unwrap();
 
-    dead.into_iter()
-        .for_each(|id| world.inflict(Fault::Kill(id)));
+    dead.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
     world.inflict(Fault::Restart(survivor, OnDisk::Kept));
     world.run_for(seconds(30));
 
@@ -151,4 +150,21 @@ fn known_issue_1621_a_server_that_restarts_gets_nonces_though_only_a_child_has_a
         world.health_of(survivor) != Some(server::Health::NoNonces),
         "it has no nonces"
     );
+
+    // The world objects to any range that it has seen before.
+    let all_seal_an_ack = |world: &mut World| {
+        for id in servers.iter().filter(|it| !dead.contains(it)) {
+            world.inflict(Fault::Restart(*id, OnDisk::Kept));
+            world.run_for(seconds(10));
+            assert_ne!(world.health_of(*id), Some(server::Health::NoNonces));
+            replay(world);
+        }
+    };
+    all_seal_an_ack(&mut world);
+    all_seal_an_ack(&mut world);
+    for &id in &dead {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    all_seal_an_ack(&mut world);
+    assert_heals(&mut world);
 }

@@ -99,3 +99,39 @@ fn a_page_that_goes_in_parts_keeps_its_times() {
         assert_eq!(aged.count(), 1000);
     }
 }
+
+/// Bug 1783. Both reports were made at one moment, and the second's packet waits for a paused leader.
+#[test]
+fn a_pause_of_the_leader_dates_a_report_neither_late_nor_early() {
+    let mut world = reporting(5);
+    world.run_for(seconds(10));
+    world.is_reporting = false;
+    let leader = world.shard_servers(0)[0];
+    let receiver = world
+        .servers()
+        .into_iter()
+        .find(|it| *it != leader)
+        .unwrap();
+    world.route_to(0, receiver);
+    world.push_old_reports(0, 1);
+    world.run_until_acked(TIMEOUT);
+
+    let others = Vec::from_iter(world.servers().into_iter().filter(|it| *it != receiver));
+    others
+        .iter()
+        .for_each(|&it| world.inflict(Fault::Pause(it)));
+    world.push_old_reports(0, 1);
+    world.run_for(seconds(7));
+    others
+        .iter()
+        .for_each(|&it| world.inflict(Fault::Resume(it)));
+    world.run_until_acked(TIMEOUT);
+
+    let reports = all_of(&mut world, 0);
+    let made_ms = reports.last_chunk().unwrap().each_ref();
+    let [first, second] = made_ms.map(|it| it.making.made_ms(it.received.0));
+    assert!(
+        (first - 1000..first + 2500).contains(&second),
+        "{first} {second}"
+    );
+}

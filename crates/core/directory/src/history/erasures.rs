@@ -45,6 +45,9 @@ pub struct Erasure {
 }
 
 impl Erasure {
+    /// As a call's date for mail, it means no letter, and says that the call repeats none from before a blackout.
+    pub const NO_MAIL_ANEW: WallTime = WallTime(2);
+
     pub fn is_of_mail(&self) -> bool {
         self.mail_before > WallTime(0)
     }
@@ -66,7 +69,7 @@ pub struct Asked {
     /// No report that it meant has a later position.
     pub at: GroupTime,
     /// If it was for all the vehicle's reports, this is the shard's last cut. Those of any history that came before it
-    /// are meant too, whatever their numbers. Otherwise it is 0.
+    /// are meant too, whatever their numbers. Otherwise it is 0. See also [`Asked::WITHOUT_A_CUT`].
     pub all_before: GroupTime,
 }
 
@@ -82,6 +85,15 @@ pub enum ErasureScope {
 }
 
 impl Asked {
+    /// Stands for the last cut in a closed root that came whole through an unsafe recovery. That may have forgotten a split
+    /// of its descendants, and the root looks after those shards' folders. No report has an earlier position.
+    pub const WITHOUT_A_CUT: GroupTime = GroupTime(1);
+
+    /// Whether such a root was asked for every report of a shard that ended in `stretch`.
+    pub fn means_all_from(&self, stretch: Stretch) -> bool {
+        self.all_before == Self::WITHOUT_A_CUT && stretch < self.stretch
+    }
+
     /// Whether it meant a report that a lost history saved at `position`. If it was asked for since the `last_cut`, then
     /// all such reports came before it, and that history's clocks do not matter.
     pub fn means(&self, seq: u64, position: GroupTime, last_cut: Option<GroupTime>) -> bool {
@@ -91,7 +103,7 @@ impl Asked {
     }
 
     /// Whether it means every report that `other` does.
-    pub(super) fn includes(&self, other: &Self) -> bool {
+    pub fn includes(&self, other: &Self) -> bool {
         let [is_all, other_is_all] = [self, other].map(|it| it.all_before > GroupTime(0));
         match self.stretch.cmp(&other.stretch) {
             Ordering::Less => false,

@@ -146,23 +146,24 @@ impl Planner<'_> {
     }
 
     /// A shard that is held to what it can save may never look hot, however much it is offered. If most of its home's are
-    /// behind, the cause is one that they share, and a split is no cure. Nor is it for one that saves less than they do.
+    /// behind, the cause is one that they share, and a split is no cure unless a server there has none to lead. Nor is it
+    /// for one that saves less than they do.
     fn alone_cannot_keep_up(&self, home: SiteId, load: &ShardLoad) -> bool {
+        let is_here =
+            |id: &ShardId| (self.layout.shards.get(id)).is_some_and(|it| it.placement.home == home);
+        let has_a_spare_leader = || {
+            let unsplit = (self.layout.shards.iter()).filter(|(_, it)| it.children.is_none());
+            (unsplit.filter(|(id, _)| is_here(id)).count() as u64) < self.takers_in(home)
+        };
         let most_keep_up = || {
-            let is_here = |id| {
-                self.layout
-                    .shards
-                    .get(id)
-                    .is_some_and(|it| it.placement.home == home)
-            };
-            let here = self.observed.loads.iter().filter(|(id, _)| is_here(*id));
+            let here = self.observed.loads.iter().filter(|(id, _)| is_here(id));
             2 * here.clone().filter(|(_, it)| it.is_behind).count() <= here.count()
         };
         load.is_behind
             && self.takers_in(home) > 1
             && load.rate.least >= self.observed.autosplit.min_reports_per_min()
             && load.rate.least * self.takers_in(home) > self.sites[&home].led.most
-            && most_keep_up()
+            && (most_keep_up() || has_a_spare_leader())
     }
 
     /// A busy site's shards are not hot if it has no other server to lead their children. A server that is down

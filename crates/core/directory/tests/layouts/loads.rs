@@ -601,3 +601,22 @@ fn a_shard_that_is_offered_more_than_it_saves_splits_unless_its_whole_site_is_be
     };
     assert_eq!([0, 1, 3].map(splits), [0, 1, 0]);
 }
+
+/// Bug 1561. None of four shards on six servers is hot, however much they are all offered.
+#[test]
+fn shards_that_are_all_behind_split_while_a_server_of_their_site_leads_none() {
+    let mut group = Group::new(&[4; 5], &[40e3; 5]);
+    group.grow(&[6]);
+    assert_eq!(group.run(10 * MINUTE).0, 0);
+
+    (0..4).for_each(|it| *group.rates.get_mut(&Prefix(it)).unwrap() *= 3.0);
+    let is_here = |id: &ShardId| id.prefix() < Prefix(4);
+    for _ in 0..30 {
+        group.behind = group.layout.open_shards().filter(is_here).collect();
+        group.run(MINUTE);
+    }
+
+    let shards = group.layout.open_shards().filter(is_here).count();
+    assert!((6..=12).contains(&shards), "{shards} shards");
+    assert_eq!(group.run(30 * MINUTE).0, 0);
+}

@@ -21,6 +21,8 @@ use crate::quorum::Claim;
 const APPEND_BYTES: usize = 16 << 10;
 /// Bulk keeps lag far below this. So a follower that is later has some other trouble, and is not waited for.
 const IN_STEP_WITHIN: Duration = Duration::from_secs(1);
+/// Whatever a sync takes beyond this counts as lag, since bulk may have made it long.
+const LONGEST_IDLE_SYNC: Duration = Duration::from_millis(60);
 const SETTLES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -211,13 +213,23 @@ impl Replica {
     ///
     /// The furthest behind of any `stragglers` is left to catch up afterwards, as if it were down.
     /// Only one is, so that the rest can lose a voter and still commit at once.
-    pub fn followers_lag(&self, stragglers: &[ServerId], now: Duration) -> Duration {
+    ///
+    /// Lag is measured from the quickest sync, so what a follower's last one took, by `sync_of`, is no queue.
+    pub fn followers_lag(
+        &self,
+        stragglers: &[ServerId],
+        sync_of: impl Fn(ServerId) -> Duration,
+        now: Duration,
+    ) -> Duration {
         let all = || self.leadership.iter().flat_map(|it| &it.followers);
         let slow = all().filter(|(id, _)| stragglers.contains(id));
         let left_out = slow.min_by_key(|(_, it)| it.acked).map(|(id, _)| id);
-        let followers = all().filter_map(|(id, it)| (Some(id) != left_out).then_some(it));
+        let followers = all().filter(|(id, _)| Some(*id) != left_out);
         let since = now.saturating_sub(IN_STEP_WITHIN);
-        let lags = followers.filter_map(|it| it.feed.to_disk.credit.lag_since(since));
-        (lags.filter(|lag| *lag < IN_STEP_WITHIN).max()).unwrap_or_default()
+        let lags = followers.filter_map(|(&id, it)| {
+            let lag = it.feed.to_disk.credit.lag_since(since)?;
+            (lag < IN_STEP_WITHIN).then(|| lag.saturating_sub(sync_of(id).min(LONGEST_IDLE_SYNC)))
+        });
+        lags.max().unwrap_or_default()
     }
 }

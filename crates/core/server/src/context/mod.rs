@@ -56,6 +56,8 @@ pub(crate) struct Context {
     pub congestion: Congestion,
     /// Likewise: the neighbours that are out of the routes for their CPU or their disk.
     pub stragglers: Vec<ServerId>,
+    /// What each neighbour's disk takes to sync with no queue, where that is known.
+    pub sync_times: std::collections::BTreeMap<ServerId, Duration>,
 }
 
 /// This server's own disk.
@@ -100,6 +102,7 @@ impl Context {
             disk: DiskState::default(),
             congestion: Congestion::default(),
             stragglers: Vec::new(),
+            sync_times: Default::default(),
         }
     }
 

@@ -118,7 +118,8 @@ fn take_mandate(signed: &Signed<Mandate>, draft: &mut Directory) -> Result<(), R
     Ok(())
 }
 
-/// A claim is taken only for a root that is still listed, and from then on that root is never dropped.
+/// A claim is taken only for a root that is still listed, and from then on that root is never dropped. A reservation
+/// is taken only for a prefix under which no log serves.
 fn claim_prefix(signed: &Signed<PrefixClaim>, draft: &mut Directory) -> Result<(), Refusal> {
     let (claim, root) = (&signed.value, signed.value.prefix.root());
     if !signed.is_from(draft.group, &draft.roots().current()) {
@@ -128,7 +129,12 @@ fn claim_prefix(signed: &Signed<PrefixClaim>, draft: &mut Directory) -> Result<(
         .layout
         .claim_for(root)
         .is_some_and(|it| it.log_number == claim.log_number);
-    if !claim.is_confirmed && (!is_listed || draft.signed.prefixes.has_rival_of(claim)) {
+    let claims = &draft.signed.prefixes;
+    let is_allowed = match *claim == PrefixClaim::reservation(claim.prefix) {
+        true => claims.contains(claim) || claims.confirmed(claim.prefix).is_none(),
+        false => claim.is_confirmed || is_listed && !claims.has_rival_of(claim),
+    };
+    if !is_allowed {
         return Err(LayoutError::RootGone(root).into());
     }
     draft.signed.prefixes.insert(signed.clone());

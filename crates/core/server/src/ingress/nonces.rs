@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::LogId;
+use directory::{LogId, Phase};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
@@ -10,6 +10,8 @@ use wire::ShardId;
 use crate::{context::Context, messages::Call, rpc::Rpc};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(200);
+/// Children have far fewer ranges to grant than roots, so they are asked only after a second without one.
+const ASKS_OF_ROOTS_ALONE: u64 = 5;
 /// Half a range: 40 seconds of acks at the most that one server can send.
 const RENEW_BELOW: u32 = wire::AckNonce::COUNTERS / 2;
 
@@ -32,7 +34,7 @@ impl Nonces {
         }
     }
 
-    /// Any root will do, even one that has split.
+    /// Any shard that has opened will do, even one that has split.
     pub fn tick(&mut self, left: Option<u32>, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
         // No shard grants anything before there is a time, so until then asking would only delay the next try.
         if is_low(left) && cx.now >= self.next_ask && cx.stamp().is_some() {
@@ -44,8 +46,17 @@ impl Nonces {
             } else {
                 nearby
             };
-            if let Some(&shard) = among.choose(&mut self.rng) {
-                rpc.call(cx, LogId::Shard(shard), self.asked, Call::GrantNonces);
+            let mut children = Vec::new();
+            if self.asked.saturating_sub(self.taken) > ASKS_OF_ROOTS_ALONE {
+                // One that is listed as ready may have opened since the control group stopped.
+                let shards = cx.layout().shards.iter();
+                let may_grant = shards.filter(|(id, it)| !id.is_root() && it.phase >= Phase::Ready);
+                children.extend(may_grant.map(|(id, _)| *id));
+            }
+            for shards in [among, &children] {
+                if let Some(&shard) = shards.choose(&mut self.rng) {
+                    rpc.call(cx, LogId::Shard(shard), self.asked, Call::GrantNonces);
+                }
             }
         }
     }

@@ -47,6 +47,15 @@ impl Endings {
         Ok(family)
     }
 
+    /// The revoked and replaced keys in a `family`, in the order of their sessions. It has none if it is of `our_log`.
+    pub fn ended_keys(family: Vec<Self>, our_log: u64) -> impl Iterator<Item = KeyRecord> {
+        let is_anothers = (family.first()).is_some_and(|it| it.log_number != Some(our_log));
+        // A child comes after its parent, and has the last word.
+        let keys = family.into_iter().flat_map(|it| it.keys);
+        let latest = std::collections::BTreeMap::from_iter(keys.map(|it| (it.session, it)));
+        (latest.into_values()).filter(move |it| is_anothers && (it.revoked || it.key_serial > 0))
+    }
+
     fn of(backup: &Backup) -> Self {
         let state = State::at(&backup.checkpoint);
         Self {

@@ -81,6 +81,28 @@ impl<'a> Forwarded<'a> {
         all
     }
 
+    /// Adds to the ages in `batch` how long the packet with each id has waited.
+    pub fn add_waits(batch: &mut bytes::Bytes, wait: impl Fn(u64) -> Duration) {
+        let has_aged = |it: Forwarded<'_>| {
+            matches!(it, Forwarded::Packet { id, packet } | Forwarded::Opening { id, packet, .. }
+                if wait(id).as_secs() > 0 && packet.reports.has_makings())
+        };
+        if !Forwarded::all_in(batch).any(has_aged) {
+            return;
+        }
+        let mut bytes = Vec::with_capacity(batch.len());
+        for it in Forwarded::all_in(batch) {
+            let (mut older, mut it) = (Vec::new(), it);
+            if let Forwarded::Packet { id, packet } | Forwarded::Opening { id, packet, .. } =
+                &mut it
+            {
+                packet.reports = packet.reports.after(wait(*id), &mut older);
+            }
+            crate::encoding::put(&it, &mut bytes);
+        }
+        *batch = bytes.into();
+    }
+
     pub fn bulk_bytes(&self) -> usize {
         match self {
             Self::Packet { packet, .. } if packet.class != Class::Fresh => packet.reports.0.len(),
@@ -197,7 +219,12 @@ impl<Commit> Verdict<Commit> {
     /// Vehicles get this only when a failover is overdue, or when routes are about to take them elsewhere.
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
 
+    /// A packet that has waited, or is behind another, has no place of its own in a queue. It is told this, which is under a vehicle's
+    /// own first backoff, so that it costs no time.
+    const LEAST_WAIT: Duration = Duration::from_millis(100);
+
     pub fn overloaded(wait: Duration) -> Self {
+        let wait = wait.max(Self::LEAST_WAIT);
         Self::Busy {
             retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX),
         }

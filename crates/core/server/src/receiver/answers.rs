@@ -109,8 +109,10 @@ pub(super) fn to_hello(
                 key_step.step,
                 time?,
             )?;
-            if version >= GroupVersion::V2 {
+            if version >= GroupVersion::V3 {
                 grant.features = Features::ALL;
+            } else if version >= GroupVersion::V2 {
+                grant.features = Features::OF_VERSION_2;
             }
             counters.handshakes += 1;
             Welcome::Granted(grant)

@@ -238,12 +238,6 @@ impl Lane {
             if sent.fate == Fate::Lost {
                 let mut bytes = Vec::new();
                 for it in waiting_in(&sent.batch.bytes, pending) {
-                    let (mut older, mut it) = (Vec::new(), it);
-                    if let Forwarded::Packet { packet, .. } | Forwarded::Opening { packet, .. } =
-                        &mut it
-                    {
-                        packet.reports = packet.reports.after(now - sent.first_at, &mut older);
-                    }
                     encoding::put(&it, &mut bytes);
                 }
                 if !bytes.is_empty() {
@@ -327,6 +321,7 @@ mod tests {
         let (mut lane, mut pending) = (Lane::starting_at(1, start), Pending::default());
         pending.push(Slot {
             arrived: start,
+            came_at: start,
             path: ReturnPath {
                 vehicle: address,
                 to: address,
@@ -365,7 +360,8 @@ mod tests {
         let mut ages = Vec::new();
         for now in [2, 4].map(Duration::from_secs) {
             lane.lose(|_| true);
-            lane.settle(&pending, now, |batch| {
+            lane.settle(&pending, now, |mut batch| {
+                pending.add_waits(&mut batch, now);
                 if let Some(Forwarded::Packet { packet, .. }) = Forwarded::all_in(&batch).next() {
                     ages.extend(packet.reports.made().map(|it| it.0.age_s));
                 }

@@ -40,6 +40,8 @@ pub(super) enum Arrival {
 
 pub(super) struct OpenedPacket {
     pub to_answer: ToAnswer,
+    /// When it reached this machine.
+    pub came_at: Duration,
     pub age: Option<wire::Age>,
     pub supports: u16,
     /// It has a form that only a finalised group may be sent.
@@ -78,11 +80,19 @@ impl Opener {
         Self { keyring, made }
     }
 
-    /// Adds a datagram to `batch`. `now` is by the server's clock, and was read after the datagram arrived.
-    pub fn open(&self, now: Duration, path: ReturnPath, datagram: &[u8], batch: &mut OpenedBatch) {
+    /// Adds a datagram to `batch`. It `waited` from when it reached this machine until now, by the server's clock.
+    pub fn open(
+        &self,
+        waited: Range<Duration>,
+        path: ReturnPath,
+        datagram: &[u8],
+        batch: &mut OpenedBatch,
+    ) {
         let arrival = match Datagram::parse(datagram) {
-            Ok(Datagram::Packet(sealed)) => match (&self.keyring, self.group_time(now)) {
-                (Some(keyring), Some(time)) => open_packet(&sealed, keyring, time, batch),
+            Ok(Datagram::Packet(sealed)) => match (&self.keyring, self.group_time(waited.end)) {
+                (Some(keyring), Some(time)) => {
+                    open_packet(&sealed, keyring, time, waited.start, batch)
+                }
                 _ => Arrival::Dropped(Dropped::NotReady),
             },
             Ok(Datagram::Hello(hello)) => Arrival::Hello(Box::new(hello)),
@@ -102,6 +112,7 @@ fn open_packet(
     sealed: &SealedPacket<'_>,
     keyring: &Keyring,
     time: GroupTime,
+    came_at: Duration,
     batch: &mut OpenedBatch,
 ) -> Arrival {
     let expired = |reason| Arrival::Expired(reason, sealed.tag, keyring.key_id());
@@ -148,6 +159,7 @@ fn open_packet(
     let mail = super::mail::request_in(&body);
     Arrival::Packet(OpenedPacket {
         to_answer,
+        came_at,
         age,
         supports,
         is_of_v2: body.is_packed || has_makings,
@@ -217,7 +229,7 @@ mod tests {
 
         for (hours, report) in [(0, &b"first"[..]), (27, b"second"), (28, b"late")] {
             opener.open(
-                HOUR + hours * HOUR,
+                HOUR..HOUR + hours * HOUR,
                 path,
                 &packet(&keyring, report),
                 &mut batch,

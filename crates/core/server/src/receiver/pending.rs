@@ -2,11 +2,12 @@
 
 use std::{collections::VecDeque, slice, time::Duration};
 
+use bytes::Bytes;
 use wire::{Epoch, Generation, Greeted, Secret, SessionId, ShardId, ShortSeq, Tag};
 
 use crate::{
     ReturnPath,
-    messages::Verdict,
+    messages::{Forwarded, Verdict},
     overload::Class,
     prefetch::{prefetch, prefetch_beyond},
     shard::state::KeyStep,
@@ -26,7 +27,9 @@ const MAX_LOOKED_AT: usize = 128;
 const PREFETCH_AHEAD: usize = 6;
 
 pub(super) struct Slot {
+    /// When the loop took it, and when it reached this machine.
     pub arrived: Duration,
+    pub came_at: Duration,
     pub path: ReturnPath,
     pub place: Place,
     pub about: About,
@@ -222,12 +225,21 @@ impl Pending {
             .get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
     }
 
+    fn get(&self, id: u64) -> Option<&Slot> {
+        self.slots.get(id.checked_sub(self.first_id)? as usize)
+    }
+
     /// Whether a verdict for `id` would still be of use.
     pub fn is_waiting(&self, id: u64) -> bool {
-        let slot = id
-            .checked_sub(self.first_id)
-            .and_then(|nth| self.slots.get(nth as usize));
-        slot.is_some_and(|slot| !slot.is_answered())
+        self.get(id).is_some_and(|slot| !slot.is_answered())
+    }
+
+    /// Ages the reports of a batch that is leaving, by all the time that each has been on this machine.
+    pub fn add_waits(&self, batch: &mut Bytes, now: Duration) {
+        let wait = |id| now.saturating_sub(self.get(id).map_or(now, |it| it.came_at));
+        if wait(self.first_id).as_secs() > 0 {
+            Forwarded::add_waits(batch, wait);
+        }
     }
 
     pub fn prefetch(&mut self, id: u64) {

@@ -27,7 +27,8 @@ pub(super) struct Prefaces {
 
 impl Prefaces {
     /// Takes note of a preface, or gives a lone report the making that one has told of.
-    pub fn apply(&mut self, packet: &mut OpenedPacket, runs: &mut Vec<u8>, now: Duration) {
+    pub fn apply(&mut self, packet: &mut OpenedPacket, runs: &mut Vec<u8>) {
+        let now = packet.came_at;
         let (sent, Generation(generation)) = (&packet.to_answer, packet.to_answer.generation);
         let place = |nth| (sent.session, generation, sent.first.0.wrapping_add(nth));
         for (nth, &making) in (0..).zip(&packet.preface) {

@@ -101,6 +101,13 @@ pub(super) fn triage(
             Err(wait)
         } else {
             gate_of(class).map_or(Ok(()), |gate| {
+                // A turn can outlast the pause that verdicts began, and what it lets through makes the next as long.
+                if class == Class::Backlog
+                    && shedder.is_behind()
+                    && let Some(lane) = lanes.get_mut(shard)
+                {
+                    lane.gates[gate].pause(true, now);
+                }
                 let gives_way = class == Class::Backlog && shedder.is_far_behind();
                 lanes.admit((shard, gate), packet.session, streak, gives_way, now)
             })
@@ -138,6 +145,7 @@ mod tests {
 
     fn full_packet(session: u64, age: Age) -> OpenedPacket {
         OpenedPacket {
+            came_at: Duration::ZERO,
             to_answer: ToAnswer {
                 session: SessionId(session),
                 generation: wire::Generation(0),

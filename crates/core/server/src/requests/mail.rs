@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{Directory, LogId};
-use types::mail::{Answer, Cursor, Outcome, Request};
+use directory::{Directory, GroupVersion, LogId};
+use types::mail::{Answer, Cursor, Outcome, Reading, Request};
 use wire::SessionId;
 
 use crate::{Refusal, context::Context, messages::Call};
@@ -17,16 +17,19 @@ pub(super) fn logs_for(
         return request.vehicles().into_iter().map(log_of).collect();
     };
     let (layout, log) = (&directory.layout, LogId::Shard(cursor.shard));
-    if layout.shards.contains_key(&cursor.shard) {
-        Ok([log].into())
-    } else if layout.may_yet_list(cursor.shard, directory.seeds.series()) {
-        Err(Refusal::Unavailable(log))
-    } else {
-        Err(Refusal::ForeignCursor)
+    let is_outdated = (cursor.reading).is_some_and(|it| it.is_from_before_a_loss(directory));
+    let is_its_own =
+        |bucket| (cursor.reading).is_none_or(|it| it.bucket == Reading::number_of(bucket));
+    match layout.shards.get(&cursor.shard) {
+        Some(listed) if is_its_own(listed.bucket) => Ok([log].into()),
+        None if !is_outdated && layout.may_yet_list(cursor.shard, directory.seeds.series()) => {
+            Err(Refusal::Unavailable(log))
+        }
+        _ => Err(Refusal::ForeignCursor),
     }
 }
 
-/// `call`, without the vehicles that are not in that log's bucket.
+/// `call`, without the vehicles that are not in that log's bucket, or anything that the group's version lacks.
 pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
     let mut call = call.clone();
     if let (Call::Mail(request), LogId::Shard(shard)) = (&mut call, log)
@@ -37,6 +40,14 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
             Request::Act { vehicles, .. } => vehicles.retain(|it| bucket.contains(*it)),
             Request::Follow { .. } => {}
         }
+    }
+    // A restore may have taken the group back to before its upgrade.
+    if let Call::Mail(Request::Follow { cursor, .. }) = &mut call
+        && cx.directory().group_version() < GroupVersion::V3
+        && let Some(reading) = cursor.reading.take()
+        && reading.history != cx.directory().history()
+    {
+        cursor.after = 0;
     }
     call
 }

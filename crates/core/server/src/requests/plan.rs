@@ -315,7 +315,14 @@ fn plan_as_listed(
             archive,
             mandate,
             reinstated,
+            surveyed,
         } => {
+            if let Some(surveyed) = surveyed
+                && secret.series() > gossip.directory().latest_series()
+                && let Some(id) = gossip.directory().layout.server_beyond(&surveyed)
+            {
+                return Err(Refusal::AddedMeanwhile(id));
+            }
             if let Some(reinstated) = reinstated
                 && secret.series() > gossip.directory().latest_series()
             {

@@ -3,17 +3,15 @@
 //! Such a source gives way to one that has those reports, and then counts as a fork.
 //! See journal/bug-1500-an-idle-recovery-outranked-a-snapshot.md.
 
-use std::collections::BTreeMap;
-
-use super::{Tail, parting::parting};
+use super::{Tail, join::join, parting::parting};
 use crate::{
     Checkpoint,
-    shard::state::{State, bridge::saves_anything, facts},
+    shard::state::{State, bridge::saves_anything},
 };
 
 pub(super) type Source<'a> = (&'a State, &'a Checkpoint);
 
-/// A log that `could_serve` since its cut may have taken commands or vehicles, which only a base can give.
+/// A log that `could_serve` since its cut may have taken commands or vehicles, which the other must be able to [`join`].
 pub(super) fn is_forestalled<'a>(
     (state, checkpoint): Source<'_>,
     could_serve: bool,
@@ -26,24 +24,16 @@ pub(super) fn is_forestalled<'a>(
     else {
         return false;
     };
-    let has_all_of_it = |(theirs, sessions): Source<'_>| {
+    let can_take_all_of_it = |(theirs, sessions): Source<'_>| {
         let mut later = tails.iter().flat_map(|it| &it.entries);
         (theirs.stage, theirs.ledger.expire_before) == (state.stage, state.ledger.expire_before)
-            && has_every_fact(sessions, checkpoint)
+            && join(sessions, checkpoint).is_some()
             && !later.any(|it| it.time >= cut.at && saves_anything(&it.bytes))
     };
     others.any(|other @ (theirs, _)| {
         theirs.reports_end() > end
             && parting(theirs, state) >= Some(end)
-            && (!could_serve || has_all_of_it(other) && lists_its_objects(theirs, state))
-    })
-}
-
-fn has_every_fact(ours: &Checkpoint, of: &Checkpoint) -> bool {
-    let ours = BTreeMap::from_iter(facts::of_shard(ours).iter().map(|it| (it.id, it.reached)));
-    (facts::of_shard(of).iter()).all(|it| {
-        it.beyond(ours.get(&it.id).copied().unwrap_or_default())
-            .is_none()
+            && (!could_serve || can_take_all_of_it(other) && lists_its_objects(theirs, state))
     })
 }
 

@@ -6,6 +6,7 @@
 //! An erasure that any backup has holds in every shard that its session has been in.
 
 mod forestalled;
+mod join;
 mod line;
 mod other_histories;
 mod parting;
@@ -27,7 +28,7 @@ use wire::{Prefix, SessionId, ShardId};
 
 pub use self::{
     line::Line,
-    other_histories::{PartToRead, keep_the_present_history, sessions_to_revoke},
+    other_histories::{EarlierCounts, PartToRead, keep_the_present_history, sessions_to_revoke},
     records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},
     replay::Replayed,

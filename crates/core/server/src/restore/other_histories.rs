@@ -25,15 +25,32 @@ pub fn keep_the_present_history(bases: &mut Merged, outranked: Vec<Backup>) {
     crate::pedigree::retain_present(&mut present, |it| it);
     let present = BTreeSet::from_iter(present.into_keys());
     let lost = Vec::from_iter(bases.extract_if(.., |id, _| !present.contains(id)));
+    for (_, (theirs, _)) in &lost {
+        name_the_reports_of(theirs, bases);
+    }
     for theirs in lost.into_iter().map(|(_, it)| it.0).chain(outranked) {
         take_endings_of(&theirs, bases);
     }
     hand_down_erasures(bases);
 }
 
+/// If an unsafe recovery forgot its split, the shard that went on in its place leaves out its reports.
+fn name_the_reports_of(lost: &Backup, bases: &mut Merged) {
+    let theirs = State::at(&lost.checkpoint);
+    let heir = (lost.group.layout.ancestry(lost.shard)).find(|it| bases.contains_key(it));
+    if let Some((base, refill)) = heir.and_then(|it| bases.get_mut(&it))
+        && base.group.signed.history_rank() == lost.group.signed.history_rank()
+        && theirs.timeline.end > theirs.inherited_until
+    {
+        refill.get_or_insert_default().leaves_out_reports = true;
+    }
+}
+
 fn take_endings_of(lost: &Backup, bases: &mut Merged) {
     let theirs = State::at(&lost.checkpoint);
     let mut later_stages = Vec::new();
+    let mut shared = BTreeSet::from_iter(bases.keys().copied());
+    shared.retain(|it| lost.group.layout.shards.contains_key(it));
     let family = bases
         .values_mut()
         .filter(|it| it.0.shard.prefix() == lost.shard.prefix());
@@ -49,8 +66,12 @@ fn take_endings_of(lost: &Backup, bases: &mut Merged) {
             let mut ended =
                 restored.take_endings_of(&theirs, &lost.checkpoint, Witness::Lost, None);
             ended.retain(|id| !later_stages.iter().any(|it: &super::Stage| it.has_had(*id)));
-            let is_later = !lost.group.layout.shards.contains_key(&base.shard);
-            let (erasures, outnumbered) = (restored.foreign_erasures, restored.outnumbered);
+            let is_later = !shared.contains(&base.shard);
+            let (mut erasures, outnumbered) = (restored.foreign_erasures, restored.outnumbered);
+            // Only that ancestor knows where the history was given up, and it hands them down.
+            if is_later && (base.group.layout.ancestry(base.shard)).any(|it| shared.contains(&it)) {
+                erasures.clear();
+            }
             if !ended.is_empty() || !erasures.is_empty() || !outnumbered.is_empty() {
                 let refill = refill.get_or_insert_default();
                 refill.ended.extend(ended);
@@ -72,8 +93,11 @@ fn hand_down_erasures(bases: &mut Merged) {
         let ancestors = bases[&id].0.group.layout.ancestry(id).skip(1);
         let theirs = ancestors.filter_map(|it| bases.get(&it)?.1.as_ref());
         let mut theirs = Vec::from_iter(theirs.flat_map(|it| it.foreign_erasures.clone()));
-        for it in theirs.iter_mut().filter(|it| it.reach != Reach::All) {
-            *it = it.only_of_mail();
+        // Only that history's own child can tell whether an erasure left some of its reports.
+        let own = bases[&id].1.iter().flat_map(|it| &it.foreign_erasures);
+        theirs.retain(|it| !own.clone().any(|own| own.says_more_than(it)));
+        for it in (theirs.iter_mut()).filter(|it| it.reach == Reach::OnlyItsNumbers) {
+            *it = it.clone().only_of_mail();
         }
         if let Some((_, refill)) = bases.get_mut(&id).filter(|_| !theirs.is_empty()) {
             refill
@@ -91,16 +115,22 @@ pub struct PartToRead {
     pub part: Piece,
 }
 
+/// How many reports some sessions had before some positions. A child needs those of the positions in its ancestors.
+#[derive(Default)]
+pub struct EarlierCounts(BTreeMap<(SessionId, GroupTime), u64>);
+
 impl Refill {
     /// As those histories have them.
     pub fn erasures_of_other_histories(&self) -> impl Iterator<Item = Erasure> {
         self.foreign_erasures.iter().map(|it| it.erasure)
     }
 
-    /// Call after [`Self::plan`]. `read` shows the session, number and position of each report that it can find.
+    /// Call after [`Self::plan`], and for a parent before its children.
+    /// `read` shows the session, number and position of each report that it can find.
     pub fn take_foreign_erasures<E>(
         &self,
         base: &mut Backup,
+        EarlierCounts(earlier): &mut EarlierCounts,
         mut read: impl FnMut(PartToRead, &mut dyn FnMut(SessionId, u64, GroupTime)) -> Result<(), E>,
     ) -> Result<(), E> {
         if self.foreign_erasures.is_empty() {
@@ -149,18 +179,21 @@ impl Refill {
                 )?;
             }
         }
-        let mut restored = super::read(base);
-        for it in &self.foreign_erasures {
-            let Erasure { session, below, .. } = it.erasure;
-            // A report that no source has is then refused as lost, which is true too.
-            let count_at = |at| {
+        for (session, asked) in counts {
+            for (at, count) in asked {
                 let from_its_parent = inherited
                     .get(&session)
                     .filter(|_| at >= state.inherited_until);
-                counts[&session][&at]
-                    .or(from_its_parent.copied())
-                    .unwrap_or(0)
-            };
+                if let Some(count) = count.or(from_its_parent.copied()) {
+                    earlier.insert((session, at), count);
+                }
+            }
+        }
+        let mut restored = super::read(base);
+        for it in &self.foreign_erasures {
+            let (session, below) = (it.erasure.session, it.below);
+            // A report that no source has is then refused as lost, which is true too.
+            let count_at = |at| earlier.get(&(session, at)).copied().unwrap_or(0);
             let most = match it.reach {
                 Reach::All => u64::MAX,
                 Reach::AllIfWholeAt(parted) if below >= count_at(parted) => u64::MAX,
@@ -181,20 +214,95 @@ pub fn sessions_to_revoke<'a>(
     let refills = bases.clone().flat_map(|it| it.1);
     let mut outnumbered = Vec::from_iter(refills.clone().flat_map(|it| it.outnumbered.clone()));
     if !outnumbered.is_empty() {
+        let new_keys = |it: (&Backup, _)| State::at(&it.0.checkpoint).ledger.new_keys;
+        let noted = Vec::from_iter(bases.clone().map(new_keys));
         // A child comes after its parent, so it has the last word.
         let keys = bases.flat_map(|it| crate::key_records_at(&it.0.checkpoint));
         let keys = BTreeMap::from_iter(keys.map(|it| (it.session, (it.public_key, it.key_serial))));
-        outnumbered.retain(|lost| {
+        outnumbered.retain(|(lost, given_at)| {
             let (key, count) = keys.get(&lost.session).copied().unwrap_or_default();
             let made = made(lost.session);
-            let is_later = key != lost.public_key
+            let is_given_later = (noted.iter())
+                .any(|it| it.last_of(lost.session) > Some(*given_at))
+                && !(lost.revoked && key == lost.public_key);
+            // Before group version 3, no shard noted that.
+            let is_made_later = key != lost.public_key
                 && made.last() == key.as_ref()
                 && lost.public_key.is_some_and(|it| made.contains(&it));
-            count < lost.key_serial && !is_later
+            count < lost.key_serial && !is_given_later && !is_made_later
         });
     }
     let ended = refills.flat_map(|it| it.ended.iter().copied());
     ended
-        .chain(outnumbered.iter().map(|it| it.session))
+        .chain(outnumbered.iter().map(|it| it.0.session))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{PublicKey, ShardId};
+
+    use super::*;
+    use crate::{
+        Checkpoint, Flush, GroupRecord,
+        shard::state::{
+            Command,
+            entry::{Draft, Record},
+        },
+        test_group,
+    };
+
+    const VAN: SessionId = SessionId(7);
+
+    /// The van was given another key at each of those times.
+    fn backup(times: &[u8], are_noted: bool) -> Backup {
+        let (shard, mut draft) = (ShardId(0), Draft::after(GroupTime(1), Default::default()));
+        let mut state = State::new(shard);
+        for &time in times {
+            let (session, public_key) = (VAN, Fingerprint::of(VAN, PublicKey([time; 32])));
+            draft.push(&Record::ReplaceKey {
+                session,
+                public_key,
+            });
+            state.time = GroupTime(time.into());
+            if are_noted {
+                state.ledger.apply(&Command::NoteNewKey(VAN, state.time));
+            }
+        }
+        let start = Checkpoint {
+            state: state.encode(),
+            ..Checkpoint::default()
+        };
+        Backup {
+            shard,
+            rank: Default::default(),
+            date: Default::default(),
+            group: GroupRecord::of(test_group::context().directory()),
+            checkpoint: Flush::new(vec![draft.finish()], start).make_quietly(),
+            tag: None,
+        }
+    }
+
+    fn is_revoked(ours: &[u8], lost: &[u8], are_noted: bool) -> bool {
+        let mut bases = Merged::from([(ShardId(0), (backup(ours, are_noted), None))]);
+        take_endings_of(&backup(lost, are_noted), &mut bases);
+        sessions_to_revoke(bases.values().map(|it| (&it.0, &it.1)), |_| Vec::new()).contains(&VAN)
+    }
+
+    /// Bug 1747.
+    #[test]
+    fn a_lost_history_with_more_keys_ends_only_one_from_before_its_last() {
+        assert!(is_revoked(&[10], &[10, 20], true));
+        assert!(is_revoked(&[10], &[10, 20], false));
+        assert!(!is_revoked(&[30], &[10, 20], true));
+    }
+
+    #[test]
+    #[should_panic(expected = "the later key is revoked")]
+    fn known_issue_1747_a_later_key_stays_even_if_it_is_from_before_the_upgrade() {
+        assert!(
+            !is_revoked(&[30], &[10, 20], false),
+            "the later key is revoked"
+        );
+    }
 }

@@ -37,8 +37,9 @@ pub struct Refill {
     pub(super) holdings: Vec<Holding>,
     /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
     pub ended: Vec<SessionId>,
-    /// Those that a lost history gave more keys, as it had them. Likewise, unless the present key is known to be later.
-    pub outnumbered: Vec<types::KeyRecord>,
+    /// Those that a lost history gave more keys, as it had them, and by when it gave the last. Likewise, unless the present
+    /// key is known to be later.
+    pub outnumbered: Vec<(types::KeyRecord, GroupTime)>,
     /// The date from which some entries are in no source, if later ones are. Any may have been a revocation.
     pub gap_from: Option<WallTime>,
 }

@@ -15,8 +15,8 @@ use crate::{
 
 /// One disk's replica of a shard.
 pub struct Replayed {
-    /// The caller's number for that disk.
-    pub(super) disk: usize,
+    /// The caller's number for that disk. `None` for a [backup](Self::of_backup).
+    pub(super) disk: Option<usize>,
     pub(super) group: Arc<GroupRecord>,
     pub(super) state: State,
     /// As of the log's end.
@@ -115,7 +115,7 @@ impl Replayed {
             server,
             heard_term: log.hard_state.term,
             holders: placement.holders.clone(),
-            disk,
+            disk: Some(disk),
             group: group.clone(),
             state,
             checkpointed,
@@ -123,6 +123,28 @@ impl Replayed {
             entries,
             segments,
             last_term,
+        })
+    }
+
+    /// Like a replica that has its checkpoint, and no other file.
+    pub(super) fn of_backup(backup: &Backup) -> Option<Self> {
+        let (state, last) = (State::at(&backup.checkpoint), super::last_entry(backup));
+        let placement = backup.group.layout.placement(LogId::Shard(backup.shard))?;
+        Some(Self {
+            disk: None,
+            group: Arc::new(backup.group.clone()),
+            checkpoint: backup.checkpoint.clone(),
+            ended_nothing_after: state.time,
+            checkpointed: last,
+            logged_from: state.timeline.end,
+            entries: Vec::new(),
+            segments: Vec::new(),
+            committed: last,
+            last_term: last.term,
+            server: ServerId(0),
+            heard_term: last.term,
+            holders: placement.holders.clone(),
+            state,
         })
     }
 

@@ -13,6 +13,7 @@ use wire::ShardId;
 use super::{
     Tail,
     forestalled::is_forestalled,
+    join::join,
     parting::parting,
     refill::{Holding, Place, Refill},
     replay::{Drafted, Replayed, after},
@@ -27,6 +28,20 @@ use crate::{
 pub struct OnDisks {
     pub replicas: Vec<Replayed>,
     pub tails: Vec<Tail>,
+}
+
+impl OnDisks {
+    /// A backup in a store that an unsafe recovery forgot counts like a snapshot, if it has reports that the `latest` lacks.
+    pub fn given_up(backup: &Backup, latest: &Backup) -> Option<Self> {
+        let (replica, ours) = (Replayed::of_backup(backup)?, State::at(&latest.checkpoint));
+        let theirs = &replica.state;
+        let has_more = stretch(theirs, &backup.group) < stretch(&ours, &latest.group)
+            && parting(theirs, &ours).is_some_and(|at| at < theirs.timeline.end);
+        has_more.then(|| Self {
+            replicas: vec![replica],
+            tails: Vec::new(),
+        })
+    }
 }
 
 pub(super) type Merged = BTreeMap<ShardId, (Backup, Option<Refill>)>;
@@ -107,6 +122,50 @@ fn merge_tails_alone(shard: ShardId, disks: &OnDisks, others: &Merged) -> Option
     has_opened.then_some((base, Refill { gap_from, ..refill }))
 }
 
+/// Also returns the replica that it is made from, unless that is the backup.
+fn choose_base<'a>(
+    shard: ShardId,
+    stored: Option<&(State, Backup)>,
+    replicas: &'a [Replayed],
+    tails: &[Tail],
+) -> Option<(Option<&'a Replayed>, Backup)> {
+    let in_the_store = stored.map(|(state, it)| (state, &it.checkpoint));
+    let all = (replicas.iter().map(Replayed::source)).chain(in_the_store);
+    let gives_way = |source, could_serve| is_forestalled(source, could_serve, all.clone(), tails);
+    let choose = |may_join: bool| {
+        let outdoes = |disk: &Replayed, (state, it): &(State, Backup)| {
+            let others = [disk.source()].into_iter();
+            goes_on_from(disk, state, it)
+                || may_join && is_forestalled((state, &it.checkpoint), true, others, tails)
+        };
+        let standing = Vec::from_iter(replicas.iter().filter(|it| {
+            it.could_serve() && !may_join || !gives_way(it.source(), it.could_serve())
+        }));
+        let chosen =
+            best_of(standing.into_iter()).filter(|disk| stored.is_none_or(|it| outdoes(disk, it)));
+        let base = match chosen {
+            Some(disk) => disk.as_backup(shard),
+            None => stored?.1.clone(),
+        };
+        Some((chosen, base))
+    };
+    let (chosen, mut base) = choose(true)?;
+    let recency = |it: &State| (it.ledger.unsafe_recoveries(), it.time);
+    let served = replicas.iter().filter(|it| it.could_serve());
+    let recovered = (served.map(Replayed::source).chain(in_the_store))
+        .filter(|it| gives_way(*it, true))
+        .max_by_key(|it| recency(it.0));
+    let state = State::at(&base.checkpoint);
+    if let Some((_, later)) = recovered.filter(|it| recency(it.0) > recency(&state)) {
+        // The source that it gave way to need not be the best of those that are left.
+        match join(&base.checkpoint, later) {
+            Some(both) => base.checkpoint = both,
+            None => return choose(false),
+        }
+    }
+    Some((chosen, base))
+}
+
 /// `None` if there is neither a backup nor a replica.
 fn merge_one(
     shard: ShardId,
@@ -114,29 +173,7 @@ fn merge_one(
     OnDisks { replicas, tails }: &OnDisks,
 ) -> Option<(Backup, Refill)> {
     let stored = backup.map(|it| (State::at(&it.checkpoint), it));
-    let in_the_store = stored.as_ref().map(|(state, it)| (state, &it.checkpoint));
-    let all = (replicas.iter().map(Replayed::source)).chain(in_the_store);
-    let gives_way = |source, could_serve| is_forestalled(source, could_serve, all.clone(), tails);
-    let outdoes = |disk: &Replayed, (state, it): &(State, Backup)| {
-        goes_on_from(disk, state, it)
-            || is_forestalled(
-                (state, &it.checkpoint),
-                true,
-                [disk.source()].into_iter(),
-                tails,
-            )
-    };
-    let standing_replicas = Vec::from_iter(
-        replicas
-            .iter()
-            .filter(|it| !gives_way(it.source(), it.could_serve())),
-    );
-    let chosen = best_of(standing_replicas.into_iter())
-        .filter(|disk| stored.iter().all(|it| outdoes(disk, it)));
-    let mut base = match chosen {
-        Some(disk) => disk.as_backup(shard),
-        None => stored.as_ref()?.1.clone(),
-    };
+    let (chosen, mut base) = choose_base(shard, stored.as_ref(), replicas, tails)?;
     let state = State::at(&base.checkpoint);
     let (before, base_end) = (base.checkpoint.clone(), super::last_entry(&base));
     let last = chosen.map_or(base_end, Replayed::last);
@@ -231,16 +268,17 @@ fn merge_one(
     }
     let (mut ends, mut partings, mut forks) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
     for replica in replicas {
+        let Some(disk) = replica.disk else { continue };
         // A disk's present replica comes after any that were overtaken.
         let parted = parting(&replica.state, &state).unwrap_or(GroupTime(u64::MAX));
-        partings.insert(replica.disk, parted);
-        forks.extend((parted <= replica.state.time).then_some(replica.disk));
+        partings.insert(disk, parted);
+        forks.extend((parted <= replica.state.time).then_some(disk));
         let end = match chosen.is_some_and(|it| std::ptr::eq(it, replica)) {
             true => after(state.time),
             false => end_of_agreement(replica, &state, &commits, chosen, replicas),
         };
         ends.insert(end);
-        holdings.extend(holdings_of(replica, &state, end));
+        holdings.extend(holdings_of(replica, disk, &state, end));
     }
     let earlier = tails
         .iter()
@@ -253,6 +291,15 @@ fn merge_one(
     if chosen.is_none() && (1..state.timeline.end.0).contains(&until.0) {
         // Snapshots of a running group may end within a millisecond.
         restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
+    }
+    // The base's objects may then be in either store, under other names.
+    if replicas.iter().any(|it| it.disk.is_none()) {
+        let forgotten = replicas.iter().filter(|it| it.disk.is_none());
+        for theirs in (forgotten.map(|it| &it.state)).chain(stored.iter().map(|it| &it.0)) {
+            let archived = archived_before(theirs, limit_of(theirs, &state));
+            ends.extend(archived.last().map(|it| it.positions.end));
+            holdings.extend(archived);
+        }
     }
     let went_its_own_way = |theirs: &State, group: &GroupRecord, committed_until: GroupTime| {
         // Any report of a history that was cut off may have been acknowledged.
@@ -421,29 +468,42 @@ fn archived_by(lost: &State, base: &State) -> Vec<Holding> {
         .filter(|end| *end <= limit)
         .max()
         .unwrap_or_default();
-    let State {
-        manifest, timeline, ..
-    } = lost;
+    let mut holdings = archived_before(lost, GroupTime(u64::MAX));
+    holdings.retain(|it| !matches!(it.place, Place::Store(it) if base.manifest.is_archived(it.id)));
+    for it in &mut holdings {
+        it.positions.end = it.positions.end.min(shared_until);
+    }
+    holdings
+}
+
+/// The whole segments that `state` has archived, of those that end by `limit`.
+fn archived_before(state: &State, limit: GroupTime) -> Vec<Holding> {
+    let (manifest, timeline) = (&state.manifest, &state.timeline);
     let is_whole = |it: &Segment| manifest.lost_reports_in(it.id.flushes()).next().is_none();
     (manifest.segments().iter())
-        .filter(|it| it.archived.is_some() && is_whole(it) && !base.manifest.is_archived(it.id))
+        .filter(|it| it.archived.is_some() && is_whole(it))
         .map(|it| Holding {
-            positions: timeline.start_of(it.id.first)
-                ..timeline.end_of(it.id.last).min(shared_until),
+            positions: timeline.start_of(it.id.first)..timeline.end_of(it.id.last),
             place: Place::Store(*it),
         })
+        .filter(|it| it.positions.end <= limit)
         .collect()
 }
 
-fn holdings_of(replica: &Replayed, base: &State, end: GroupTime) -> impl Iterator<Item = Holding> {
+fn holdings_of(
+    replica: &Replayed,
+    disk: usize,
+    base: &State,
+    end: GroupTime,
+) -> impl Iterator<Item = Holding> {
     let agreed = replica
         .segments
         .iter()
         .filter(move |(_, positions)| positions.end <= end);
-    let segments = agreed.map(|(segment, positions)| Holding {
+    let segments = agreed.map(move |(segment, positions)| Holding {
         positions: positions.clone(),
         place: Place::Segment {
-            disk: replica.disk,
+            disk,
             segment: *segment,
         },
     });

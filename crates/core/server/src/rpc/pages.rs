@@ -4,6 +4,7 @@
 //! long as the credit that is left, and its reader is told meanwhile that it is coming. A page that has been begun is
 //! finished. One that cannot be begun in time becomes a refusal, and while pages wait, no more like them are made.
 //! Pages for other sites also wait for room on the [`Uplink`], and take it in the order in which they came.
+//! Small answers go at once until they are many. The rest then have a flow of their own, so that no page is ahead of them.
 //!
 //! The receipt for a part is the answer to a [`Message::WhatTime`] that follows it, since every release echoes those.
 //! See `journal/reads-on-credit.md`.
@@ -35,10 +36,16 @@ const ROUNDS_A_PAGE: usize = 8;
 const STEP_BYTES: usize = 16 << 10;
 /// For a path that is not known yet, and for every path while pages must go whole.
 const FIRST_PAGE_BYTES: usize = 256 << 10;
-/// An answer up to this long goes at once, since someone is waiting for it and it holds nothing up.
+/// An answer up to this long is small. Someone is waiting for it, and by itself it holds nothing up.
 /// It is also a new flow's credit. With more, the flow would take its own first burst for distance.
 const SMALL_BYTES: usize = 4 << 10;
-/// A part is as long as that too, unless its flow has less credit. It is never shorter than this.
+/// So much of small answers needs no credit, to all peers together. It is a quarter of a link of 1 Mbit/s.
+const SMALL_BYTES_PER_S: usize = 32 << 10;
+/// And so much at once. Flows that began behind a longer burst would take it for distance.
+const SMALL_BURST_BYTES: usize = 2 * SMALL_BYTES;
+/// An answer up to this long never waits, since a notice and a refusal would take about as much of the link.
+const TINY_BYTES: usize = 256;
+/// A part is as long as a small answer, unless its flow has less credit. It is never shorter than this.
 const LEAST_PART_BYTES: usize = 1 << 10;
 /// What a report or a vehicle takes in a message, besides a payload.
 const BYTES_AN_ITEM: usize = 24;
@@ -57,14 +64,23 @@ const MAX_BYTES_IN_PARTS: usize = 4 * MAX_PAGE_BYTES;
 /// A call to a leader. Its caller repeats it while it waits.
 type Call = (LogId, Origin, u64);
 
+/// Each peer has a flow for either.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Size {
+    Small,
+    Large,
+}
+
 pub(crate) struct Pages {
     me: ServerId,
     /// Whether every peer can read parts, as of the last turn.
     may_split: bool,
-    flows: BTreeMap<ServerId, Flow>,
+    flows: BTreeMap<(ServerId, Size), Flow>,
+    /// What is left of [`SMALL_BURST_BYTES`], and when that last grew.
+    allowance: (usize, Duration),
     uplink: Uplink,
     /// The flows that have anything to send, or await a receipt.
-    active: BTreeSet<ServerId>,
+    active: BTreeSet<(ServerId, Size)>,
     /// Those whose answers are waiting here, or are on their way.
     calls: BTreeSet<Call>,
     waiting_bytes: usize,
@@ -118,6 +134,7 @@ impl Pages {
             me,
             may_split: false,
             flows: BTreeMap::new(),
+            allowance: (SMALL_BURST_BYTES, Duration::ZERO),
             uplink: Uplink::default(),
             active: BTreeSet::new(),
             calls: BTreeSet::new(),
@@ -130,18 +147,25 @@ impl Pages {
     /// Keeps `message` if it must wait for credit. Otherwise returns what to send now.
     pub(super) fn offer(&mut self, to: ServerId, message: Message) -> Option<Message> {
         let Some((kind, bytes)) =
-            page_in(&message).filter(|(_, bytes)| *bytes > SMALL_BYTES && to != self.me)
+            page_in(&message).filter(|(_, bytes)| *bytes > TINY_BYTES && to != self.me)
         else {
             return Some(message);
         };
-        if self.waiting_bytes >= MAX_WAITING_BYTES {
+        let size = match bytes {
+            ..=SMALL_BYTES => Size::Small,
+            _ => Size::Large,
+        };
+        if size == Size::Small && bytes <= self.allowance.0 {
+            self.allowance.0 -= bytes;
+            return Some(message);
+        } else if self.waiting_bytes >= MAX_WAITING_BYTES {
             return in_place_of(&message, StandIn::Refusal);
         } else if call_of(&message).is_some_and(|call| !self.calls.insert(call)) {
             return None;
         }
         self.waiting_bytes += bytes;
-        self.active.insert(to);
-        let flow = self.flows.entry(to).or_insert_with(|| Flow {
+        self.active.insert((to, size));
+        let flow = self.flows.entry((to, size)).or_insert_with(|| Flow {
             credit: Credit::new(BULK_LAG, STEP_BYTES)
                 .doubling()
                 .beginning_with(SMALL_BYTES),
@@ -176,7 +200,7 @@ impl Pages {
         let is_few = reports.end.saturating_sub(reports.start) <= (SMALL_BYTES / 256) as u64;
         let waiting = self
             .flows
-            .get(&to)
+            .get(&(to, Size::Large))
             .filter(|_| !is_few)
             .map(|it| &it.waiting);
         let late = waiting.into_iter().flatten();
@@ -186,9 +210,15 @@ impl Pages {
 
     /// How long to make a page for `to`.
     pub fn page_bytes(&self, to: ServerId) -> usize {
-        let fitting = |flow: &Flow| (flow.credit.limit() * ROUNDS_A_PAGE).max(STEP_BYTES);
-        match self.flows.get(&to).map_or(FIRST_PAGE_BYTES, fitting) {
+        let fitting = |limit: usize| (limit * ROUNDS_A_PAGE).max(STEP_BYTES);
+        let flow = self.flows.get(&(to, Size::Large));
+        // A flow's credit says what it could send alone, but its page waits for the others' on the uplink.
+        let share = self.uplink.limit() / (self.active.len() + 1);
+        match flow.map_or(FIRST_PAGE_BYTES, |it| fitting(it.credit.limit())) {
             _ if to == self.me => MAX_PAGE_BYTES,
+            bytes if self.may_split && flow.is_none_or(|it| it.is_far) => {
+                bytes.min(fitting(share)).min(MAX_PAGE_BYTES)
+            }
             bytes if self.may_split => bytes.min(MAX_PAGE_BYTES),
             bytes => bytes.min(FIRST_PAGE_BYTES),
         }
@@ -203,26 +233,37 @@ impl Pages {
     ) {
         let now = cx.now;
         self.may_split = cx.directory().group_version() >= GroupVersion::V2;
+        let (left, since) = self.allowance;
+        let earned = (SMALL_BYTES_PER_S as f64 * now.saturating_sub(since).as_secs_f64()) as usize;
+        if earned > 0 {
+            self.allowance = ((left + earned).min(SMALL_BURST_BYTES), now);
+        }
         self.arriving
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
         let site_of = |id| cx.layout().members.get(&id).map(|it| it.site);
         let mut in_turn = Vec::from_iter(std::mem::take(&mut self.active));
-        in_turn.sort_by_key(|to| self.flows[to].waiting_since().unwrap_or(now));
-        let mut begun = (in_turn.iter().map(|to| &self.flows[to]))
+        in_turn.sort_by_key(|way| (way.1, self.flows[way].waiting_since().unwrap_or(now)));
+        let mut begun = (in_turn.iter().filter(|(_, size)| *size == Size::Large))
+            .map(|way| &self.flows[way])
             .filter(|it| it.is_far && it.is_under_way())
             .count();
-        for to in in_turn {
-            let mut flow = self.flows.remove(&to).expect("it is active");
+        for way @ (to, size) in in_turn {
+            let mut flow = self.flows.remove(&way).expect("it is active");
             flow.is_far = site_of(to) != site_of(self.me);
             let is_backed_up =
                 (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
-            let may_begin = flow.is_far && !flow.is_under_way() && begun < BEGUN_AT_ONCE;
+            let may_begin =
+                size == Size::Large && flow.is_far && !flow.is_under_way() && begun < BEGUN_AT_ONCE;
             let on_uplink = match flow.is_far {
                 true => (self.uplink.left(now)).max(usize::from(may_begin && self.may_split)),
                 false => usize::MAX,
             };
             let sent = self.send_for(&mut flow, on_uplink, cx, &mut |message| send(to, message));
             begun += usize::from(may_begin && sent > 0);
+            // The link has no room for those that wait, and so none for others to pass them.
+            if size == Size::Small && !flow.waiting.is_empty() {
+                self.allowance.0 = 0;
+            }
             // A reader that keeps up fills no link, and must not be an excuse for a slow server.
             if is_backed_up {
                 load.bulk_bytes += sent as u64;
@@ -232,9 +273,9 @@ impl Pages {
             if oldest.is_some_and(|at| now >= at + HistoryRead::MAX_TIME_LEFT) {
                 self.give_up(&mut flow);
             } else if oldest.is_some() || flow.begun.is_some() || !flow.waiting.is_empty() {
-                self.active.insert(to);
+                self.active.insert(way);
             }
-            self.flows.insert(to, flow);
+            self.flows.insert(way, flow);
         }
     }
 
@@ -246,7 +287,13 @@ impl Pages {
         send: &mut impl FnMut(Message),
     ) -> usize {
         let now = cx.now;
-        while let Some(late) = flow.waiting.pop_front_if(|it| it.has_waited(MAX_WAIT, now)) {
+        // On a long path that has shown no queue, a small answer waits only for credit to grow.
+        let is_growing = flow.is_far && !self.uplink.has_met_a_queue();
+        let is_late = |it: &mut Waiting| match is_growing && it.bytes <= SMALL_BYTES {
+            true => it.has_waited(2 * MAX_WAIT, now),
+            false => it.has_waited(MAX_WAIT, now),
+        };
+        while let Some(late) = flow.waiting.pop_front_if(is_late) {
             in_place_of(&late.message, StandIn::Refusal).map(&mut *send);
             self.drop_waiting(&late);
         }
@@ -344,10 +391,11 @@ impl Pages {
 
     /// Any other number is ignored.
     pub fn on_receipt(&mut self, from: ServerId, receipt: u64, now: Duration) {
-        let Some(flow) = self.flows.get_mut(&from) else {
-            return;
-        };
-        let Ok(place) = (flow.unreceipted).binary_search_by_key(&receipt, |it| it.receipt) else {
+        let mut flows = (self.flows).range_mut((from, Size::Small)..=(from, Size::Large));
+        let Some((place, flow)) = flows.find_map(|(_, flow)| {
+            let place = (flow.unreceipted).binary_search_by_key(&receipt, |it| it.receipt);
+            Some((place.ok()?, flow))
+        }) else {
             return;
         };
         let Sent {

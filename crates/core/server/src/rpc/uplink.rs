@@ -52,6 +52,18 @@ impl Uplink {
         self.limit.saturating_sub(self.queued())
     }
 
+    /// How many bytes may be queued, as far as is known.
+    pub fn limit(&self) -> usize {
+        match self.limit {
+            0 => FIRST_BYTES,
+            limit => limit,
+        }
+    }
+
+    pub fn has_met_a_queue(&self) -> bool {
+        self.has_met_a_queue
+    }
+
     /// If so, another peer should be asked for a receipt.
     pub fn is_stalled(&self, now: Duration) -> bool {
         self.queued() > 0 && now >= self.moved_at + STALLED_AFTER

@@ -14,6 +14,7 @@ mod histories;
 mod messages;
 mod ready_set;
 mod replicas;
+mod stalls;
 mod status;
 mod turn;
 
@@ -79,6 +80,7 @@ pub struct Server {
     requests: Requests,
     health_monitor: HealthMonitor,
     slow: SlowServers,
+    stalls: stalls::Stalls,
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
     disk: Option<DiskUsage>,
@@ -140,6 +142,7 @@ impl Server {
             requests: Requests::default(),
             health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),
+            stalls: stalls::Stalls::default(),
             wall: None,
             disk: None,
             can_use_archive: true,

@@ -119,6 +119,11 @@ impl Footprints {
         self.last.as_ref().is_some_and(|it| it.0.began >= time)
     }
 
+    /// Whether that answer was that it has a footprint which the log lacks.
+    pub fn are_contradicted_since(&self, time: Duration) -> bool {
+        self.are_from_since(time) && matches!(self.last, Some((_, Footprinted::Contradicted)))
+    }
+
     /// Whether the store last said that a restored group has taken this one's place.
     pub fn show_a_restore(&self) -> bool {
         matches!(self.last, Some((_, Footprinted::Restored)))

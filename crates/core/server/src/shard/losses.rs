@@ -5,6 +5,9 @@
 //!
 //! An unsafe recovery gives parts up only once it has every holder's inventory, and vehicles are retrying all that time. So a
 //! shard that has lost three servers first *takes stock* of what it and its ancestors have left.
+//!
+//! A child that had no leader has been told nothing. So each new leader asks its parent, and until the answer comes it vouches
+//! for no session whose last report is an ancestor's.
 
 use std::time::Duration;
 
@@ -39,12 +42,14 @@ pub(super) struct Losses {
     noted_by: Vec<ShardId>,
     tell_at: Duration,
     stock: Stock,
+    /// It has had its parent's answer or handover.
+    may_vouch_for_ancestors: bool,
+    ask_at: Duration,
 }
 
 #[derive(Default)]
 struct Stock {
     begun_at: Option<Duration>,
-    ask_at: Duration,
     has_heard_parent: bool,
     is_taken: bool,
 }
@@ -85,7 +90,32 @@ impl Shard {
         !self.losses.stock.is_taken && (self.losses.stock.begun_at.is_some() || is_due())
     }
 
-    pub(super) fn take_stock(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
+    pub(super) fn awaits_parent(&self, cx: &Context) -> bool {
+        // One that has been given up may have forgotten its children.
+        let can_answer = |it| {
+            cx.layout().shards.contains_key(&it) && !cx.layout().has_given_up(LogId::Shard(it))
+        };
+        !self.losses.may_vouch_for_ancestors
+            && self.state.inherited_until > GroupTime(0)
+            && cx.directory().group_version() >= GroupVersion::V3
+            && (self.state.stage.parent()).is_some_and(can_answer)
+    }
+
+    pub(super) fn ask_parent_for_losses(&mut self, cx: &Context, rpc: &mut Rpc) {
+        self.losses.may_vouch_for_ancestors |= self.is_importing();
+        let stock = &self.losses.stock;
+        let is_for_stock = stock.begun_at.is_some() && !stock.is_taken && !stock.has_heard_parent;
+        if let Some(parent) = self.state.stage.parent()
+            && (is_for_stock || self.awaits_parent(cx))
+            && cx.now >= self.losses.ask_at
+            && cx.directory().group_version() >= GroupVersion::V3
+        {
+            self.losses.ask_at = cx.now + TELL_EVERY;
+            rpc.notify(cx, LogId::Shard(parent), Call::AskForLostParts(self.id));
+        }
+    }
+
+    pub(super) fn take_stock(&mut self, replica: &Replica, cx: &Context) {
         if replica.is_short() || self.is_importing() {
             self.losses.stock = Stock::default();
             return;
@@ -94,14 +124,7 @@ impl Shard {
         }
         let (state, stock) = (&self.state, &mut self.losses.stock);
         let has_waited = cx.now >= *stock.begun_at.get_or_insert(cx.now) + TAKE_STOCK_WITHIN;
-        let awaited = state.stage.parent().filter(|_| !stock.has_heard_parent);
-        let awaits_parent = awaited.is_some();
-        if let Some(parent) = awaited.filter(|_| cx.now >= stock.ask_at)
-            && cx.directory().group_version() >= GroupVersion::V3
-        {
-            stock.ask_at = cx.now + TELL_EVERY;
-            rpc.notify(cx, LogId::Shard(parent), Call::AskForLostParts(self.id));
-        }
+        let awaits_parent = state.stage.parent().is_some() && !stock.has_heard_parent;
         let view = history_view(state, &self.memtable, replica, cx);
         if let Some(missing) = self.history.missing(&view, has_waited)
             && (has_waited || !awaits_parent)
@@ -160,7 +183,9 @@ impl Shard {
     pub(super) fn tell_of_losses(&self, child: ShardId, cx: &Context, rpc: &mut Rpc) {
         let is_a_child = (self.state.stage.children()).is_some_and(|it| it.contains(&child));
         let is_v3 = cx.directory().group_version() >= GroupVersion::V3;
-        if is_a_child && is_v3 && self.losses.has_looked && !self.is_taking_stock(cx) {
+        let knows_all =
+            self.losses.has_looked && !self.is_taking_stock(cx) && !self.awaits_parent(cx);
+        if is_a_child && is_v3 && knows_all {
             let call = Call::NoteLostParts {
                 lost: self.losses.known.clone(),
                 reports_end: self.state.reports_end(),
@@ -178,6 +203,7 @@ impl Shard {
     ) {
         lost.add(Pieces::PARTS, reports_end..self.state.inherited_until);
         self.losses.stock.has_heard_parent = true;
+        self.losses.may_vouch_for_ancestors = true;
         self.losses.add(&lost);
         if let Some(parent) = self.state.stage.parent()
             && self

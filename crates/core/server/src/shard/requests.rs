@@ -136,8 +136,12 @@ impl Shard {
                 self.on_page_request(requester, request, replica, cx, rpc, &mut load.counters);
                 return Ok(());
             }
-            // The nonce has room only for a prefix. And an heir that loses its disk may begin its log again, until that has settled.
-            Call::GrantNonces if !shard.is_root() || cx.layout().is_yet_to_begin_again(log) => {
+            // An heir that loses its disk may begin its log again, until that has settled.
+            Call::GrantNonces if cx.layout().is_yet_to_begin_again(log) => return Ok(()),
+            Call::GrantNonces
+                if let Some(grant) = leader.ledger.next_grant()
+                    && directory::nonce_range(shard, grant).is_none() =>
+            {
                 return Ok(());
             }
             Call::Inventory(inventory) => {

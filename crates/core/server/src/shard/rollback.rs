@@ -100,7 +100,9 @@ impl Shard {
         self.rollback.waiting_since.is_some_and(is_late)
             && (self.rollback.found.is_none() && self.is_in_doubt(replica, cx)
                 || self.owes_a_footprint(replica, cx) && !self.is_behind(replica, cx)
-                || self.may_have_been_restored(replica, cx) && !self.footprints.show_a_restore())
+                || self.may_have_been_restored(replica, cx)
+                    && !self.footprints.show_a_restore()
+                    && !self.was_not_silent(replica, cx))
     }
 
     pub(super) fn is_behind(&self, replica: &Replica, cx: &Context) -> bool {
@@ -119,6 +121,7 @@ impl Shard {
                 self.footprints.outcome_at(self.last_entry.index) == Some(Footprinted::Contradicted)
                     && self.owes_a_footprint(replica, cx)
                     || self.was_restored(replica, cx)
+                    || self.was_not_silent(replica, cx)
             }
         }
     }

@@ -6,6 +6,9 @@
 //!
 //! A slow store is waited for. One that fails is too, unless some voter was running all through the silence. That one
 //! would have answered the restore, so a store that is down need not stop a shard that has regained its quorum.
+//!
+//! A log that has lost its end seems to have been silent too. So the shard goes on waiting while the store has a
+//! footprint that it lacks, as it does after a blackout.
 
 use std::time::Duration;
 
@@ -58,6 +61,7 @@ impl Shard {
     /// Call once the footprints have been told of the outcome.
     pub(super) fn on_store_tried(&mut self, has_failed: bool, cx: &Context) {
         if let Some(it) = &mut self.inquiry
+            && !self.footprints.are_contradicted_since(it.began)
             && (self.footprints.are_from_since(it.began)
                 || has_failed && it.has_a_witness && cx.now >= it.began + PATIENCE)
         {
@@ -86,6 +90,12 @@ impl Shard {
             && !self.ends_before_a_blackout(cx)
             && self.answers_to_a_store(replica, cx)
             && !(self.inquiry.as_ref()).is_some_and(|it| it.ended.is_some() && it.is_current(cx))
+    }
+
+    /// Whether the store shows that the shard did commit something in what its log takes for a silence.
+    pub(super) fn was_not_silent(&self, replica: &Replica, cx: &Context) -> bool {
+        (self.inquiry.as_ref()).is_some_and(|it| self.footprints.are_contradicted_since(it.began))
+            && self.may_have_been_restored(replica, cx)
     }
 
     fn has_stayed_awake(&self, cx: &Context) -> bool {

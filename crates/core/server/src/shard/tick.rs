@@ -31,7 +31,8 @@ impl Shard {
             out.jobs.extend(self.tick_rollback_check(replica, cx));
             out.jobs.extend(self.tick_footprints(replica, cx));
             self.look_for_stand_ins(replica, cx, rpc);
-            self.take_stock(replica, cx, rpc);
+            self.take_stock(replica, cx);
+            self.ask_parent_for_losses(cx, rpc);
             self.tell_children_of_losses(cx, rpc);
         }
         self.tick_leader(replica, cx, load);
@@ -67,7 +68,7 @@ impl Shard {
             self.applied_at_last_flush = load.bytes_applied;
         }
         let extra_eighths = self.memtable.extra_eighths(self.state.ledger.version);
-        let backed_up_since = self.backups.cure();
+        let (shard, backed_up_since) = (self.id, self.backups.cure());
         let Some((leader, view)) = self.as_leader(replica, cx) else {
             return;
         };
@@ -83,8 +84,14 @@ impl Shard {
         leader.meter.tick(cx.directory().quota, cx.now);
         let interval = cx.directory().autosplit.sample_interval();
         leader.traffic.tick(interval, cx.now);
+        // The new root of a forgotten site lacks all of the old log's entries, whose objects and backup are in its folders.
+        let follows_a_lost_log = shard.is_root()
+            && view.state.reports == 0
+            && cx.directory().signed.prefixes.is_reserved(shard.prefix());
         // A directory from since the unsafe recovery shows any children, so a `Close` that was lost will be drafted again.
-        if replica.is_short() && cx.directory().seeds.series() == cx.directory().latest_series() {
+        if (replica.is_short() || follows_a_lost_log)
+            && cx.directory().seeds.series() == cx.directory().latest_series()
+        {
             leader.allow_for_loss(&view, cx);
         }
         // The calendar knows of a blackout only once the new era has committed.

@@ -18,6 +18,8 @@ const TIMES_SLOWER: u32 = 3;
 const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// Where all disks are slow, the first to finish a flush must not take the others for slower than itself.
 const FLUSH_REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// A disk that flushes more often than this may be what limits bulk.
+const QUIET_AFTER: Duration = Duration::from_secs(2);
 
 impl DiskLag {
     fn new(sync: Duration, flush: Duration) -> Self {
@@ -41,6 +43,8 @@ pub(crate) struct DiskTimer {
     last_sync: (Duration, Duration),
     flush_lag: Duration,
     worst_flush_lag: Peak,
+    /// From then on, if no other flush begins.
+    pub(super) quiet_from: Duration,
 }
 
 impl DiskTimer {
@@ -50,6 +54,7 @@ impl DiskTimer {
             unsynced,
             last_sync,
             flush_lag,
+            quiet_from: Duration::ZERO,
             worst_flush_lag: Peak::over(FLUSH_REMEMBERED_FOR),
         }
     }
@@ -70,6 +75,9 @@ impl DiskTimer {
     /// Call it every tick, with when the oldest unfinished flush or checkpoint was given to the disk.
     pub(super) fn time_flushes(&mut self, oldest: Option<Duration>, now: Duration) {
         self.flush_lag = oldest.map_or(Duration::ZERO, |began| now - began);
+        if oldest.is_some() {
+            self.quiet_from = now + QUIET_AFTER;
+        }
         self.worst_flush_lag.update(self.flush_lag, now);
     }
 

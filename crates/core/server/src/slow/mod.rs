@@ -71,6 +71,8 @@ const ENOUGH_TO_COMPARE: usize = 8;
 const SUDDEN_BYTES: u64 = 16_000;
 /// A majority of five: those that can elect a leader by themselves.
 const QUORUM: usize = directory::REPLICAS / 2 + 1;
+/// Credit takes this much lag for none at all, so a sync that is no longer needs no allowing for.
+const QUICK_SYNC: Duration = types::BULK_LAG.checked_div(4).unwrap();
 
 /// How a log gets rid of a slow leader.
 pub(crate) enum Remedy {
@@ -147,6 +149,21 @@ impl SlowServers {
         let says_so = |link: &Link| link.strain(now).is_some_and(|it| it.is_straggler);
         let links = self.links.iter().filter(|(_, link)| says_so(link));
         links.map(|(&id, _)| id).collect()
+    }
+
+    /// What each neighbour says that its last sync took, unless it was quick.
+    /// None is known while our own disk has flushes to write, as theirs then have.
+    pub fn sync_times(&self, now: Duration) -> BTreeMap<ServerId, Duration> {
+        if now < self.checks.disk.quiet_from {
+            return BTreeMap::new();
+        }
+        let said = |link: &Link| Some(Duration::from_millis(link.disk_lag(now)?.sync_ms.into()));
+        (self
+            .links
+            .iter()
+            .filter_map(|(&id, link)| Some((id, said(link)?))))
+        .filter(|(_, sync)| *sync > QUICK_SYNC)
+        .collect()
     }
 
     fn strain(&self) -> Strain {
@@ -494,20 +511,26 @@ impl SlowServers {
         if std::mem::replace(&mut self.prompt_at, prompt_at) != prompt_at {
             self.longest_queue = self.checks.queue;
         }
-        let beyond = self.longest_queue + SERIOUS_LAG;
-        let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(beyond, now));
-        let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
+        let late = |queue: Duration| {
+            let beyond = queue + SERIOUS_LAG;
+            elsewhere().filter_map(move |link| link.late_while_others_are_prompt(beyond, now))
+        };
         self.late_since.take_if(|since| *since < self.prompt_at);
-        self.late_since = self.late_since.or(late().next().map(|_| now));
+        let is_late = late(self.longest_queue).next().is_some();
+        self.late_since = self.late_since.or(is_late.then_some(now));
         // Both times are those of ticks, which come a few milliseconds apart from their pace.
-        let is_choked = self
+        let has_no_excuse = self
             .late_since
             .is_some_and(|since| now + replication::TICK / 2 >= since + CHOKED_AFTER)
-            && ours_alone >= 2
-            && 2 * ours_alone > late().count()
             && !cx.congestion.is_severe()
             && !(self.checks.is_busy(now) || self.checks.is_stalling(now));
-        if is_choked {
+        let is_choked_beyond = |queue| {
+            let ours_alone = late(queue).filter(|&is_ours_alone| is_ours_alone).count();
+            has_no_excuse && ours_alone >= 2 && 2 * ours_alone > late(queue).count()
+        };
+        let is_choked = is_choked_beyond(self.longest_queue);
+        // A burst excuses lag, but does not put it down to the CPU. On a link that stays late, that excuse never ends.
+        if is_choked_beyond(Duration::ZERO) {
             self.ejection.on_choked();
         }
         self.choked_credit = match is_choked {

@@ -4,7 +4,7 @@
 use wire::{Position, SessionId, SignedHandshakeKey};
 
 use super::{
-    Flash, FlashError,
+    Flash, FlashError, reading,
     record::{Kind, Place, Records, Span, Tail, Written},
 };
 
@@ -86,11 +86,6 @@ impl Checkpoints {
         Ok((loaded, latest))
     }
 
-    /// None has been found, and none tried.
-    pub fn are_none(&self) -> bool {
-        self.serial == 0
-    }
-
     pub fn are_in(&self, sector: u32) -> bool {
         self.mirrors
             .iter()
@@ -168,6 +163,7 @@ impl Checkpoints {
             Kind::Checkpoint,
             serial,
             body,
+            None,
         ) {
             Written::Well(end) => Some(Mirror {
                 serial,
@@ -178,7 +174,7 @@ impl Checkpoints {
         };
         if let Some(mirror) = self.mirrors[index].as_mut()
             && core::mem::take(&mut mirror.is_erased_after)
-            && records.has_room(mirror.end, body.len())
+            && records.has_room(mirror.end, body.len(), None)
             && let Some(written) = write(mirror.end, records)
         {
             *mirror = written;
@@ -236,6 +232,8 @@ impl Checkpoint {
         if let Some(key) = &self.handshake_key {
             put(&[1]);
             put(&key.to_bytes());
+        } else {
+            reading::fill_with_pattern(&mut bytes[BYTES - SignedHandshakeKey::BYTES..], 0);
         }
         bytes
     }

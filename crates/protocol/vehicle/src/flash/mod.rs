@@ -27,9 +27,9 @@ use core::cell::Cell;
 use checkpoint::{Checkpoint, Checkpoints, NO_DOUBT};
 #[cfg(feature = "std")]
 pub(crate) use record::OVERHEAD_BYTES;
-use record::{DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Written};
+use record::{Kind, Place, Record, Records, Span, TIME_BYTES, Written};
 use scan::Scan;
-use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
+use wire::{MAX_REPORT_BYTES, Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
 use crate::{Outbox, PushError};
 
@@ -128,10 +128,15 @@ pub struct FlashOutbox<F> {
     is_head_erased: bool,
     /// Nothing has been pushed since it was opened, so `back` is still what the scan made of the flash.
     is_back_a_guess: bool,
+    /// It showed no checkpoint, and has yet to prove that it was not misreading.
+    may_be_misread: bool,
     /// The ring has no report that is held before this.
     front_hint: Place,
     /// Where the last report to be read was, since the next is usually just after it.
     cursor: Cell<(u64, Place)>,
+    /// No one form of dated report suits both earlier releases. Firmware falls back to what ran before it, so flash that has
+    /// release 0.2.0's [form](Kind::ReportWithTime) keeps to that.
+    puts_times_first: bool,
 }
 
 impl<F: Flash> FlashOutbox<F> {
@@ -148,6 +153,7 @@ impl<F: Flash> FlashOutbox<F> {
             head,
             is_head_erased,
             front_hint,
+            puts_times_first,
         } = reading::agreed(|| Scan::of(&records, owner))??;
         let cursor = Cell::new((state.front, front_hint));
         Ok(Self {
@@ -158,8 +164,10 @@ impl<F: Flash> FlashOutbox<F> {
             head,
             is_head_erased,
             is_back_a_guess: true,
+            may_be_misread: checkpoints.durable_front.is_none(),
             front_hint,
             cursor,
+            puts_times_first,
         })
     }
 
@@ -212,16 +220,22 @@ impl<F: Flash> FlashOutbox<F> {
     }
 
     /// Writes a report or a mark with the serial `back`, in as many sectors as it takes.
-    fn append(&mut self, kind: Kind, body: &[u8]) -> Result<(), PushError<FlashError>> {
+    fn append(
+        &mut self,
+        kind: Kind,
+        body: &[u8],
+        made: Option<u32>,
+    ) -> Result<(), PushError<FlashError>> {
         let (mut is_readable, mut was_tried) = (false, false);
         let mut error = FlashError::NotWritten.into();
         for _ in 0..self.records.geometry.sectors {
-            let has_room = self.is_head_erased && self.records.has_room(self.head, body.len());
+            let has_room =
+                self.is_head_erased && self.records.has_room(self.head, body.len(), made);
             if !has_room && let Err(refusal) = self.start_sector() {
                 error = refusal;
                 break;
             }
-            let written = self.records.write(self.head, kind, self.back, body);
+            let written = self.records.write(self.head, kind, self.back, body, made);
             is_readable |= !matches!(written, Written::Badly);
             was_tried = true;
             if let Written::Well(end) = written {
@@ -263,7 +277,7 @@ impl<F: Flash> FlashOutbox<F> {
             if let Some(start) = self.records.erase(sector)
                 && let Written::Well(end) =
                     self.records
-                        .write(start, Kind::Start, self.back, &came_from)
+                        .write(start, Kind::Start, self.back, &came_from, None)
             {
                 (self.head, self.is_head_erased) = (end, true);
                 if self.is_empty() {
@@ -281,13 +295,52 @@ impl<F: Flash> FlashOutbox<F> {
     }
 
     fn save(&mut self, state: Checkpoint) -> Result<(), FlashError> {
-        // Flash that seemed blank may only have been slow to wake.
-        if self.checkpoints.are_none() && Checkpoints::load(&self.records)?.1.is_some() {
-            return Err(FlashError::Unsteady);
-        }
+        self.rule_out_misreads()?;
         self.checkpoints
             .save(&state, self.kept_from_mirrors(&state), &mut self.records)
             .map(|()| self.state = state)
+    }
+
+    /// Call it before any write. It looks twice, with a proof between that the chip answers, so no one spell spoils both looks.
+    fn rule_out_misreads(&mut self) -> Result<(), FlashError> {
+        if self.may_be_misread {
+            self.look_again()?;
+            if self.back == 0 || !self.records.shows_flawless_reports() {
+                self.check_that_it_answers()?;
+            }
+            self.look_again()?;
+            self.may_be_misread = false;
+        }
+        Ok(())
+    }
+
+    /// Flash that seemed blank may only have been slow to wake.
+    fn look_again(&self) -> Result<(), FlashError> {
+        let has_reports = |sector| self.records.has_reports_from(0, sector);
+        let was_misread = Checkpoints::load(&self.records)?.1.is_some()
+            || self.back == 0 && (0..self.records.geometry.sectors).any(has_reports);
+        (!was_misread).then_some(()).ok_or(FlashError::Unsteady)
+    }
+
+    /// A chip that has shown no record may be misreading them all, and yet erase. Only a write tells that from junk, so
+    /// some sector must be staked. The second is for when the first is dead, and is far from it since mirrors move together.
+    fn check_that_it_answers(&mut self) -> Result<(), FlashError> {
+        let sectors = self.records.geometry.sectors;
+        self.is_head_erased = false;
+        // Without a position the front is only a guess, so no report is known to be released.
+        let released = self.state.position.map_or(0, |_| self.state.front);
+        let answers = [0..sectors / 2, sectors / 2..sectors]
+            .into_iter()
+            .any(|mut half| {
+                let shows_none_from =
+                    |serial, it: &u32| !self.records.has_reports_from(serial, *it);
+                // The head's sector may have the only mark.
+                let is_spent = |it: &u32| *it != self.head.sector && shows_none_from(released, it);
+                let staked = half.clone().find(|it| shows_none_from(0, it));
+                let staked = staked.or_else(|| half.find(is_spent));
+                staked.is_some_and(|it| self.records.answers_in(it))
+            });
+        answers.then_some(()).ok_or(FlashError::NotWritten)
     }
 
     /// For a checkpoint without which no report can leave, so that no room will ever be freed for it.
@@ -351,16 +404,21 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
 
     fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<FlashError>> {
         PushError::check(report, self.len(), usize::MAX)?;
+        self.rule_out_misreads()?;
         if self.is_back_a_guess {
             self.doubt_what_follows()?;
         }
-        if made == 0 {
-            return self.append(Kind::Report, report);
+        if made == 0 || !self.puts_times_first {
+            return self.append(Kind::Report, report, (made > 0).then_some(made));
         }
-        let body = &mut [0; MAX_BODY_BYTES][..DATE_BYTES + report.len()];
-        body[..DATE_BYTES].copy_from_slice(&made.to_le_bytes());
-        body[DATE_BYTES..].copy_from_slice(report);
-        self.append(Kind::DatedReport, body)
+        let body = &mut [0; TIME_BYTES + MAX_REPORT_BYTES][..TIME_BYTES + report.len()];
+        body[..TIME_BYTES].copy_from_slice(&made.to_le_bytes());
+        body[TIME_BYTES..].copy_from_slice(report);
+        self.append(Kind::ReportWithTime, body, None)
+    }
+
+    fn on_made_urgent(&mut self) {
+        self.puts_times_first = true;
     }
 
     fn len(&self) -> usize {
@@ -375,17 +433,30 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
         let (serial, buffer) = (self.state.front + index as u64, &mut [0; _]);
         for record in self.copies(serial) {
-            if let Some(report) = self.records.body(&record, buffer) {
+            if let Some((report, made)) = self.records.report(&record, buffer) {
                 self.cursor.set((serial, record.place));
-                return Some(
-                    match report.split_first_chunk().filter(|_| record.has_date) {
-                        Some((made, report)) => read(report, u32::from_le_bytes(*made)),
-                        None => read(report, 0),
-                    },
-                );
+                return Some(read(report, made));
             }
         }
         None
+    }
+
+    /// It takes one pass, since to ask for each report would search the whole flash for each hole.
+    #[inline(never)] // As for `with_dated_report`.
+    fn last_dated(&self, latest: u32) -> Option<(usize, u32)> {
+        let (held, buffer) = (self.state.front..self.back, &mut [0; _]);
+        let sectors = (0..self.records.geometry.sectors).filter(|it| self.in_use().contains(*it));
+        let mut last = None;
+        for record in sectors.flat_map(|it| self.records.in_sector(it)) {
+            if record.is_dated()
+                && held.contains(&record.serial)
+                && let Some((_, made)) = self.records.report(&record, buffer)
+                && (1..=latest).contains(&made)
+            {
+                last = last.max(Some(((record.serial - held.start) as usize, made)));
+            }
+        }
+        last
     }
 
     fn discard_holes(&mut self) -> Result<usize, FlashError> {
@@ -443,7 +514,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         }
         if self.is_empty() {
             // The mark spares a round trip after a reboot. Nothing else depends on it.
-            let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position));
+            let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position), None);
         }
         self.find_front();
         Ok(())

@@ -1,11 +1,23 @@
 //! How the outbox and the inbox read flash that may be misread, or have a wrong bit.
 
-use super::{FlashError, checksum};
+use super::{Flash, FlashError, checksum};
 
 /// Nothing is taken for damaged until it has been read this many times.
 pub const READS: usize = 3;
 /// Enough for one spell of misreads: a sound scan, three that it spoils each in its own way, and two that agree.
 const MAX_SCANS: usize = 6;
+/// As long as any read of a checkpoint or of an inbox. Eight fill the least sector.
+const PATTERN_BYTES: usize = 256;
+const PATTERNS: u32 = 8;
+
+/// What [`answers`] writes. No proof in one place can tell a bad bit line from a misread of one bit in every page.
+#[derive(Clone, Copy)]
+pub enum Patterns {
+    /// Most of their bits are alike, so many such faults spoil them all.
+    Alike,
+    /// Every other is the complement of the last, so one passes any such fault.
+    Opposite,
+}
 
 /// Has `read` fill `bytes`, which end in a checksum of `N`. Says whether a bit was wrong, or gives `None` for worse.
 pub fn checked<const N: usize>(
@@ -28,4 +40,45 @@ pub fn agreed<T: Copy + PartialEq>(mut scan: impl FnMut() -> T) -> Result<T, Fla
         last.replace(found).filter(|last| *last == found)
     });
     agreed.ok_or(FlashError::Unsteady)
+}
+
+/// Each 16 bytes are followed by their complement, so every line of a bus takes both values.
+///
+/// It also fills the unused part of a record that would be mostly zeros. Or a chip with a line stuck low could show that
+/// record and hide the later ones.
+pub fn fill_with_pattern(bytes: &mut [u8], seed: u8) {
+    for (at, byte) in bytes.iter_mut().enumerate() {
+        *byte = (73 * (at & !16) + usize::from(seed)) as u8 ^ [0, 0xff][at / 16 % 2];
+    }
+}
+
+/// Erases the sector at `address`, and says whether the chip reads well enough to show a record that it holds elsewhere.
+///
+/// Worn cells spoil only their own places, and always alike. A fault of the bus spoils every place, or each read in its own
+/// way. So one of several patterns must read back exactly, and all must read the same twice.
+#[inline(never)] // Its buffers must not stay on the stack of its callers.
+pub fn answers(flash: &mut impl Flash, address: u32, patterns: Patterns) -> bool {
+    let pattern = |nth: u32| {
+        let mut bytes = [0; PATTERN_BYTES];
+        let (seed, flipped) = match patterns {
+            Patterns::Alike => (nth, 0),
+            Patterns::Opposite => (41 + 37 * (nth / 2), [0, 0xff][nth as usize % 2]),
+        };
+        fill_with_pattern(&mut bytes, seed as u8);
+        (bytes.iter_mut()).for_each(|it| *it ^= flipped);
+        bytes
+    };
+    let place = |nth| address + nth * PATTERN_BYTES as u32;
+    flash.erase(address);
+    (0..PATTERNS).for_each(|nth| flash.write(place(nth), &pattern(nth)));
+    let (mut found, mut again, mut is_any_exact) = ([0; _], [0; PATTERN_BYTES], false);
+    let is_steady = (0..PATTERNS).all(|nth| {
+        flash.read(place(nth), &mut found);
+        // In two parts, or a fault at one place in every read would pass for a worn cell.
+        flash.read(place(nth), &mut again[..1]);
+        flash.read(place(nth) + 1, &mut again[1..]);
+        is_any_exact |= found == pattern(nth);
+        found == again
+    });
+    is_steady && is_any_exact
 }

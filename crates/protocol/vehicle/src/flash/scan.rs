@@ -17,6 +17,7 @@ pub struct Scan {
     pub head: Place,
     pub is_head_erased: bool,
     pub front_hint: Place,
+    pub puts_times_first: bool,
 }
 
 impl Scan {
@@ -60,6 +61,7 @@ impl Scan {
             head,
             is_head_erased: false,
             front_hint: head,
+            puts_times_first: false,
         };
         scan.find_head(records);
         scan.find_front(records);
@@ -75,6 +77,7 @@ impl Scan {
                 .in_sector(sector)
                 .take_while(|record| record.kind != Kind::Checkpoint)
             {
+                self.puts_times_first |= record.begins_with_time;
                 if record.kind == Kind::Mark
                     && record.serial > self.state.front
                     && let Some(position) = records

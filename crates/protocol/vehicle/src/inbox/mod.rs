@@ -239,13 +239,14 @@ impl<S: InboxStore> Inbox<S> {
         }
     }
 
-    /// Its offset is left for the exchange to choose.
+    /// Its offset and its digest are left until it is sent.
     fn next_request(&self) -> Option<MailRequest<'_>> {
         let receipt = |id, handled, result| MailRequest {
             receipt: Some(Receipt {
                 id,
                 handled,
                 result,
+                digest: &[],
             }),
             fetch: None,
         };
@@ -276,9 +277,18 @@ impl<S: InboxStore> Inbox<S> {
         let is_a_fetch = self.next_request().filter(|_| is_due)?.fetch.is_some();
         let length = if is_a_fetch { self.waiting.bytes() } else { 0 };
         let range = (self.exchange).next_range(length, vehicle.timeout(), now, rng);
+        let receipt = self.next_request()?.receipt;
+        let digest = (receipt.filter(|_| self.rejected.is_none())).and_then(|_| {
+            Some(
+                Envelope::parse(self.record.envelope())
+                    .ok()?
+                    .receipt_digest(),
+            )
+        });
+        let digest = digest.as_ref().map_or(&[][..], |it| it);
         let request = MailRequest {
             fetch: is_a_fetch.then_some(range.start as u16),
-            ..self.next_request()?
+            receipt: receipt.map(|it| Receipt { digest, ..it }),
         };
         let min_bytes = PIECE_OVERHEAD_BYTES + range.len();
         let (transmit, header, echo) = vehicle.seal_request(&request, min_bytes, now, out)?;
@@ -339,8 +349,8 @@ impl<S: InboxStore> Inbox<S> {
         let is_genuine = |it: &Envelope<'_>| it.verify(vehicle.session(), &trusted).is_ok();
         let date_ms = (self.booted_ms).map(|it| it.saturating_add(now.as_millis() as u64));
         let handled = match Envelope::parse(bytes).ok().filter(is_genuine) {
-            Some(Envelope { command, .. }) => (self.record.recall(&command))
-                .or((date_ms >= Some(command.expires_ms)).then_some(Handled::Expired)),
+            Some(it) => (self.record.recall(&it))
+                .or((date_ms >= Some(it.command.expires_ms)).then_some(Handled::Expired)),
             None => Some(Handled::Untrusted),
         };
         self.waiting = Waiting::default();

@@ -26,7 +26,8 @@ const FLOOR: usize = 24;
 const ENTRIES_USED: usize = 32;
 const ENVELOPE_LENGTH: usize = 40;
 const RESULT_LENGTH: usize = 48;
-const LAST_FINGERPRINT: usize = 56;
+/// Release 0.2.0 has the fingerprint here, which leaves out the sender.
+const LAST_DIGEST: usize = 56;
 const LAST_ID: usize = 64;
 const RESULT: usize = LAST_ID + 16;
 const ENTRIES: usize = RESULT + MAX_RESULT_BYTES;
@@ -75,6 +76,7 @@ impl InboxRecord {
     pub(super) fn give_to(&mut self, session: SessionId) {
         if self.number(SESSION) != session.0 {
             self.0[SESSION..].fill(0);
+            reading::fill_with_pattern(&mut self.0[ENTRIES..ENVELOPE], 0);
             self.set(SESSION, session.0);
         }
     }
@@ -107,11 +109,15 @@ impl InboxRecord {
         (self.id(LAST_ID), &self.0[result])
     }
 
-    /// What has become of `command` already. `None` if it is new.
-    pub(super) fn recall(&self, command: &Command<'_>) -> Option<Handled> {
+    /// What has become of its command already. `None` if that is new.
+    pub(super) fn recall(&self, envelope: &Envelope<'_>) -> Option<Handled> {
+        let (command, digest) = (
+            &envelope.command,
+            u64::from_le_bytes(envelope.receipt_digest()),
+        );
         if !self.entries().any(|at| self.id(at) == command.id) {
             (command.issued_ms <= self.number(FLOOR)).then_some(Handled::TooOld)
-        } else if self.number(LAST_FINGERPRINT) == command.fingerprint() {
+        } else if [digest, command.fingerprint()].contains(&self.number(LAST_DIGEST)) {
             Some(Handled::Done)
         } else {
             Some(Handled::Repeat)
@@ -120,12 +126,12 @@ impl InboxRecord {
 
     /// Notes the result of the command in the envelope. A repeat does no harm.
     pub(super) fn finish(&mut self, result: &[u8]) {
-        let Ok(Envelope { command, .. }) = Envelope::parse(self.envelope()) else {
+        let Ok(envelope) = Envelope::parse(self.envelope()) else {
             return;
         };
-        let (id, issued_ms, fingerprint) = (command.id, command.issued_ms, command.fingerprint());
+        let (Command { id, issued_ms, .. }, digest) = (envelope.command, envelope.receipt_digest());
         self.0[LAST_ID..RESULT].copy_from_slice(&id.0);
-        self.set(LAST_FINGERPRINT, fingerprint);
+        self.set(LAST_DIGEST, u64::from_le_bytes(digest));
         self.0[RESULT..][..result.len()].copy_from_slice(result);
         self.set(RESULT_LENGTH, result.len() as u64);
         if self.entries().any(|at| self.id(at) == id) {

@@ -92,7 +92,7 @@ impl<F: Flash> FlashStore<F> {
                 self.current = is_alone.then_some(slot);
                 return self.current.map(drop).ok_or(FlashError::Unsteady);
             }
-            has_answered |= self.answers(slot);
+            has_answered = has_answered || self.answers_in(slot);
             // Or a record with one stuck bit would be taken for an earlier one.
             self.erase(slot);
         }
@@ -105,14 +105,11 @@ impl<F: Flash> FlashStore<F> {
         slot.is_multiple_of(2) && slot + 1 != self.slots
     }
 
-    /// A chip that does not answer gives one byte throughout, or noise.
-    fn answers(&self, slot: u32) -> bool {
-        self.addresses(slot).any(|address| {
-            let [mut once, mut again] = [[0; 32]; 2];
-            self.flash.read(address, &mut once);
-            self.flash.read(address, &mut again);
-            once == again && once != [once[0]; _]
-        })
+    /// Whether the chip [answers](reading::answers) at the start of `slot`. A laxer proof would take more worn chips, but
+    /// let more misreads erase every slot, and a refusal is better than a repeated command.
+    fn answers_in(&mut self, slot: u32) -> bool {
+        let address = slot * self.slot_bytes;
+        reading::answers(&mut self.flash, address, reading::Patterns::Alike)
     }
 
     /// Tries each slot but the current one, from `first` on.

@@ -1,11 +1,13 @@
 //! What the urgent outbox keeps in place of a position. Earlier releases pass over any that they do not know.
 //!
 //! ```text
-//! waiting:  next = its end's, or 0   hash = its end's first 4 | earlier 3 | newer from 4 | ff x 5
+//! waiting:  next = its end's, or 0   hash = its end's first 4, or its anchor | earlier 3 | newer from 4 | ff x 5
 //! released: next = its end's         hash = made 4 | overtaken 4 | 1 if those were counted | 00 x 7
 //! ```
 
-use wire::Position;
+use wire::{Position, SignedHandshakeKey};
+
+use crate::flash::reading::fill_with_pattern;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Note {
@@ -20,6 +22,8 @@ pub(super) enum Note {
 pub(super) struct Waiting {
     /// Where it would have taken the session, as it was last sent.
     end: Option<(u64, [u8; 4])>,
+    /// Until it has an end: the start of a hash that the ordinary reports lead to by themselves, or zeros.
+    anchor: [u8; 4],
     earlier: Earlier,
     /// The low bits of the number of the first ordinary report that was pushed after the last urgent one.
     pub newer_from: u32,
@@ -44,6 +48,22 @@ pub(super) struct Released {
     pub overtaken: Option<u32>,
 }
 
+/// A [`Note::Saved`] has no room to say which ordinary reports are newer. So that is kept in place of the urgent outbox's
+/// handshake key, which no release reads. `newer_from` counts the urgent report, which ends at `end`.
+pub(super) fn footnote(end: Position, newer_from: u64) -> SignedHandshakeKey {
+    let mut it = SignedHandshakeKey::from_bytes(&[0; _]);
+    fill_with_pattern(&mut it.signature, 0);
+    it.signature[..16].copy_from_slice(&end.hash);
+    it.signature[16..24].copy_from_slice(&newer_from.to_le_bytes());
+    it
+}
+
+/// `None` if it is some other note's.
+pub(super) fn newer_from_in(footnote: SignedHandshakeKey, end: Position) -> Option<u64> {
+    let rest = footnote.signature.strip_prefix(&end.hash)?;
+    rest.first_chunk().copied().map(u64::from_le_bytes)
+}
+
 fn short(end: Position) -> Option<(u64, [u8; 4])> {
     Some((end.next, *end.hash.first_chunk()?))
 }
@@ -51,6 +71,7 @@ fn short(end: Position) -> Option<(u64, [u8; 4])> {
 impl Waiting {
     pub const UNKNOWN: Self = Self {
         end: None,
+        anchor: [0; _],
         earlier: Earlier::Anywhere,
         newer_from: 0,
     };
@@ -68,7 +89,18 @@ impl Waiting {
     }
 
     pub fn is_unsent(self) -> bool {
-        self.followed_from(0) == Self::UNSENT
+        self.end.is_none() && self.earlier == Earlier::Nowhere
+    }
+
+    pub fn unsent(anchor: Option<Position>) -> Self {
+        Self {
+            anchor: anchor.and_then(short).unwrap_or_default().1,
+            ..Self::UNSENT
+        }
+    }
+
+    pub fn has_anchor(self, position: Position) -> bool {
+        self.anchor != [0; 4] && position.hash.starts_with(&self.anchor)
     }
 
     /// An open ticket has fenced off every earlier end. An opening packet starts at the welcome's position, so it
@@ -82,6 +114,7 @@ impl Waiting {
         };
         Self {
             end: short(end),
+            anchor: [0; _],
             earlier,
             ..self
         }
@@ -128,6 +161,7 @@ impl From<Position> for Note {
                 0xff,
             ] => Self::Waiting(Waiting {
                 end: (next > 0).then_some((next, [a, b, c, d])),
+                anchor: if next > 0 { [0; _] } else { [a, b, c, d] },
                 earlier: match kind {
                     0 => Earlier::Nowhere,
                     1 => Earlier::At(u16::from_le_bytes([e, f])),
@@ -168,7 +202,7 @@ impl From<Note> for Position {
         let next = match note {
             Note::Saved(position) => return position,
             Note::Waiting(it) => {
-                let (next, start) = it.end.unwrap_or_default();
+                let (next, start) = it.end.unwrap_or((0, it.anchor));
                 let (kind, earlier) = match it.earlier {
                     Earlier::Nowhere => (0, 0),
                     Earlier::At(next) => (1, next),

@@ -169,6 +169,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             self.attach_opening_extras(&mut writer);
         }
         if !is_urgent
+            && reports > 0
             && self.may_use(Features::AGES)
             && let places @ 1.. = self.overtaken_by(end.next.saturating_sub(1), made)
         {
@@ -295,6 +296,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let goes_alone = self.has_urgent() && self.urgent.as_ref().is_some_and(|it| it.goes_alone);
         // A packet's last report is taken for its newest, so none that was made after the urgent one goes ahead of it.
         let urgent_made = self.with_urgent(|_, made| made).unwrap_or(u32::MAX);
+        // Only the last of several has a count of the reports that followed it.
+        let is_counted = self.urgent_reports() < 2;
         let mut take_all = |push: &mut dyn FnMut(&[u8], u32) -> bool| {
             let mut take = |end: Position, it: &[u8], made| {
                 if is_tight {
@@ -323,7 +326,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 let take_if_ahead = |it: &[u8], made| {
                     let is_newer = goes_alone
                         || made > urgent_made
-                        || made > 0 && self.has_urgent() && end.next >= newer_from;
+                        || !is_counted && (made == urgent_made || made == 0)
+                        || self.has_urgent() && end.next >= newer_from;
                     (end.next < self.sent_end || !is_newer).then(|| take(end, it, made))
                 };
                 match self.outbox.with_dated_report(index, take_if_ahead) {

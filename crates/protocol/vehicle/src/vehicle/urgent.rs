@@ -15,12 +15,15 @@ use wire::{Position, PrivateKey};
 
 use super::{
     Stage, Vehicle,
-    note::{Note, Released, Waiting},
+    note::{self, Note, Released, Waiting},
 };
 use crate::{
     Outbox, PushError,
     collections::{Boxed, boxed},
 };
+
+/// The most that an urgent push waits to hash. More have been sent unremembered only before a boot's first ack.
+const MAX_HASHED_FOR_ANCHOR: u64 = 256;
 
 pub(super) struct Urgent<O> {
     /// Its position is a [`Note`].
@@ -72,6 +75,7 @@ impl<O: Outbox> Urgent<O> {
         report: &[u8],
         made: u32,
         newer_from: u64,
+        anchor: Option<Position>,
     ) -> Result<(), PushError<O::Error>> {
         let before = self.outbox.len();
         let waiting = match self.note() {
@@ -82,7 +86,7 @@ impl<O: Outbox> Urgent<O> {
                 self.store(Note::Waiting(Waiting::UNKNOWN))?;
                 Waiting::UNKNOWN
             }
-            _ => Waiting::UNSENT,
+            _ => Waiting::unsent(anchor),
         };
         let pushed = self.outbox.push_dated(report, made);
         if self.outbox.len() > before {
@@ -96,7 +100,8 @@ impl<O: Outbox> Urgent<O> {
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Gives it a second outbox, for [urgent reports](Self::push_urgent), so that a full backlog cannot keep one out.
     /// Once it has been used, give it at every boot, before anything is sent. Otherwise some reports may be saved twice.
-    pub fn set_urgent_outbox(&mut self, outbox: O) -> Result<(), O::Error> {
+    pub fn set_urgent_outbox(&mut self, mut outbox: O) -> Result<(), O::Error> {
+        outbox.on_made_urgent();
         let mut urgent = Urgent {
             is_in_doubt: !outbox.is_empty(),
             may_be_outdated: !outbox.is_empty(),
@@ -109,12 +114,31 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if urgent.saved_at().is_some() && urgent.outbox.is_empty() {
             urgent.store(Note::Waiting(Waiting::UNSENT))?;
         }
+        let (saved_at, footnote) = (urgent.saved_at(), urgent.outbox.handshake_key());
         self.urgent = Some(boxed(urgent));
+        if let Some(end) = saved_at {
+            self.times.newer = match footnote.and_then(|it| note::newer_from_in(it, end)) {
+                Some(newer_from) => self.end_once_released(end).saturating_sub(newer_from) as u32,
+                None => self.newer_by_dates(),
+            };
+        }
         let finished = self.finish_release();
         if self.has_urgent() {
             self.close(Duration::ZERO);
         }
         finished
+    }
+
+    /// Where the outbox ends once the urgent report that took the session to `end` is counted.
+    fn end_once_released(&self, end: Position) -> u64 {
+        self.held().end + u64::from(self.held().start < end.next)
+    }
+
+    /// Stores which ordinary reports are newer, for a [`Note::Saved`] of `end`. A failure can cost only a pointer to the newest.
+    fn store_footnote(&mut self, end: Position) {
+        let newer_from = (self.end_once_released(end)).saturating_sub(self.times.newer.into());
+        let footnote = note::footnote(end, newer_from);
+        let _ = (self.urgent_mut()).map(|it| it.outbox.save_handshake_key(footnote));
     }
 
     /// Takes the last step of `release_with_urgent`, if storage or the power failed before that.
@@ -139,9 +163,28 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             urgent.outbox.release(1, note.into())?;
             (urgent.is_in_doubt, urgent.goes_alone) = (false, false);
             urgent.outbox.number_from(note.into())?;
-            self.times.urgent = Some((next.saturating_sub(1), made));
+            self.times.on_urgent_saved(next, made);
         }
         Ok(())
+    }
+
+    /// Stores anew which ordinary reports are older than the urgent ones. A failure can cost only a pointer to the newest.
+    pub(super) fn recount_overtaken(&mut self) {
+        let (newer_from, points) = (self.newer_from(), self.times.urgent.is_some());
+        let is_uncounted = self.times.is_uncounted;
+        let Some(urgent) = self.urgent_mut() else {
+            return;
+        };
+        let note = match urgent.note() {
+            Some(Note::Waiting(it)) => Note::Waiting(it.followed_from(newer_from)),
+            Some(Note::Released(_)) if points && is_uncounted => return,
+            Some(Note::Released(it)) => Note::Released(Released {
+                overtaken: Some(newer_from.saturating_sub(it.next) as u32 * u32::from(points)),
+                ..it
+            }),
+            _ => return,
+        };
+        let _ = urgent.store(note);
     }
 
     /// Says whether the front report may be sent in a packet that ends at `end`.
@@ -204,7 +247,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if self.outbox.number_from(end).is_ok() || self.urgent_reports() > 1 {
             let _ = self.finish_release();
         } else {
-            self.times.urgent = self.with_urgent(|_, made| (end.next.saturating_sub(1), made));
+            let made = self.with_urgent(|_, made| made);
+            self.times.on_urgent_saved(end.next, made.unwrap_or(0));
             if let Some(urgent) = self.urgent_mut() {
                 (urgent.is_kept, urgent.is_in_doubt) = (true, false);
             }
@@ -224,13 +268,16 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             let _ = self.finish_release();
         }
         let (waiting, made) = (self.urgent_reports(), self.date_report(now));
-        let newer_from = self.held().end;
+        let (newer_from, anchor) = (self.held().end, self.anchor());
         let pushed = self
             .urgent_mut()
             .ok_or(PushError::Full)?
-            .push(report, made, newer_from);
+            .push(report, made, newer_from, anchor);
         if self.urgent_reports() > waiting {
             self.times.on_urgent_pushed(now);
+            if let Some(end) = self.urgent_saved_at() {
+                self.store_footnote(end);
+            }
         }
         if self.has_urgent() {
             self.hold.end();
@@ -304,6 +351,35 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.position_if_sent(position.next) == Some(Some(position))
     }
 
+    /// Where the ordinary reports that have been sent take the session.
+    fn anchor(&self) -> Option<Position> {
+        let front = self.outbox.position()?;
+        let known = self
+            .flight
+            .last_end_within(front.next..=self.sent_end)
+            .unwrap_or(front);
+        self.position_if_sent(self.sent_end.min(known.next + MAX_HASHED_FOR_ANCHOR))?
+    }
+
+    /// Whether the ordinary reports after `position` lead from it to the note's anchor or place. That proves it to be theirs
+    /// alone, whatever holes come before it, and whatever firmware has run since.
+    fn leads_to_the_note(&self, position: Position, waiting: Waiting) -> bool {
+        let next = |at: &Position| {
+            let index = at
+                .next
+                .checked_sub(self.held().start)
+                .filter(|_| at.next < self.sent_end)?;
+            self.outbox.with_report(index as usize, |it| at.after(it))
+        };
+        let is_its_place = |at: Position| {
+            waiting.next() == Some(at.next + 1)
+                && self.with_urgent(|it, _| waiting.has_end(at.after(it))) == Some(true)
+        };
+        position.next <= self.sent_end
+            && core::iter::successors(Some(position), next)
+                .any(|at| waiting.has_anchor(at) || is_its_place(at))
+    }
+
     /// Erases the reports that take the session to `end` if the last of them is the urgent one, and says whether it did.
     pub(super) fn release_with_urgent(&mut self, end: Position) -> Result<bool, O::Error> {
         let (front, is_opening) = (self.held().start, self.stage == Stage::Opening);
@@ -329,6 +405,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             }
             _ if has_vanished => false,
             Some(Some(true)) => true,
+            None if is_opening && self.leads_to_the_note(end, waiting) => return Ok(false),
             // No hash can be taken across a hole. If the last may be of either kind, both are kept.
             None if is_opening && count <= self.outbox.countable() => match waiting.is_last_at(end)
             {
@@ -340,6 +417,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             _ => return Ok(false),
         };
         // Each step is durable before the next, and a boot can tell how far they got.
+        if is_saved {
+            self.store_footnote(end);
+        }
         if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {
             urgent.store(Note::Saved(end))?;
         }

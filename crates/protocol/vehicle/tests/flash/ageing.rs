@@ -190,6 +190,128 @@ fn a_chip_that_wakes_after_it_was_opened_is_not_written_over() {
     assert!(Contents::of(&shared.copy().boot().0) == held);
 }
 
+/// How many sectors lose reports if the chip misreads from a boot through several pushes.
+fn sectors_lost_to_a_spell_from_a_boot(byte: u8) -> usize {
+    let (mut outbox, shared) = Chip::new(12, 8).boot();
+    let held = Vec::from_iter((0..).map(report).take_while(|it| outbox.push(it).is_ok()));
+    let mut chip = shared.copy();
+    chip.misread = Some(Misread::Spell(0..usize::MAX, byte));
+    let (mut outbox, shared) = chip.boot();
+    (0..3).for_each(|_| assert!(outbox.push(b"north").is_err()));
+    shared.0.borrow_mut().misread = None;
+    let _ = outbox.push(b"south");
+
+    let found = Contents::of(&shared.copy().boot().0).reports;
+    let lost = held.iter().filter(|it| !found.contains(&Some(it.to_vec())));
+    std::collections::BTreeSet::from_iter(lost.map(|it| chip.find(it) / 2048)).len()
+}
+
+/// Bug 2045. The other sector that is staked has a checkpoint.
+#[test]
+fn a_chip_that_misreads_from_a_boot_through_a_push_erases_only_the_sectors_that_are_staked() {
+    for byte in [0, 0x5a, 0xff] {
+        assert!(sectors_lost_to_a_spell_from_a_boot(byte) <= 1);
+    }
+}
+
+/// Bug 2240.
+#[test]
+fn so_does_one_that_misreads_only_some_bits() {
+    let mut wrong = Vec::new();
+    for (length, ends_at_boot) in [
+        (6, false),
+        (200, false),
+        (900, false),
+        (200, true),
+        (900, true),
+    ] {
+        let (mut outbox, shared) = Chip::new(12, 8).boot();
+        outbox.number_from(Position::default()).unwrap();
+        let reports = (0..).map(|it| format!("{it:-<length$}").into_bytes());
+        let held = Vec::from_iter(reports.take_while(|it| outbox.push(it).is_ok()));
+        let chip = shared.copy();
+        for misread in Misread::partial() {
+            let shared = chip.powered();
+            shared.0.borrow_mut().misread = Some(misread.clone());
+            let Ok(mut outbox) = FlashOutbox::open(shared.clone(), &OWNER) else {
+                continue;
+            };
+            if !ends_at_boot {
+                (0..3).for_each(|_| drop(outbox.push(b"north")));
+            }
+            shared.0.borrow_mut().misread = None;
+            let _ = outbox.push(b"south");
+
+            let found = Contents::of(&shared.copy().boot().0).reports;
+            let lost = held.iter().filter(|it| !found.contains(&Some(it.to_vec())));
+            let sectors =
+                std::collections::BTreeSet::from_iter(lost.map(|it| chip.find(it) / 2048));
+            if sectors.len() > usize::from(!ends_at_boot) {
+                wrong.push(format!("{length} {ends_at_boot} {misread:?}: {sectors:?}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} {wrong:#?}", wrong.len());
+}
+
+#[test]
+fn a_new_chip_works_with_worn_cells_in_both_of_the_sectors_that_are_staked() {
+    let mut chip = Chip::new(6, 8);
+    let cells = [0, 3 * 2048]
+        .into_iter()
+        .flat_map(|it| (it..it + 1500).step_by(20));
+    chip.stuck.extend(cells.map(|at| (at, 0xff)));
+
+    chip.boot().0.push(b"north").unwrap();
+}
+
+/// Bug 2352.
+#[test]
+fn a_new_chip_works_with_one_bit_stuck_in_every_page_of_those_sectors() {
+    for (offset, bit) in (0..256)
+        .step_by(5)
+        .flat_map(|it| [(it, 0), (it, 4), (it, 7)])
+    {
+        let mut chip = Chip::new(6, 8);
+        chip.wipe(0..6 * 2048, 0xff);
+        let cells = [0, 3 * 2048].map(|it| (it + offset..it + 2048).step_by(256));
+        (chip.stuck).extend(cells.into_iter().flatten().map(|at| (at, 1 << bit)));
+
+        assert!(chip.boot().0.push(b"north").is_ok(), "{offset} {bit}");
+    }
+}
+
+/// Bug 2382.
+#[test]
+fn a_worn_chip_whose_only_sectors_without_reports_are_dead_still_takes_reports() {
+    let (mut outbox, shared) = Chip::new(8, 8).boot();
+    outbox.number_from(Position::default()).unwrap();
+    (0..48).for_each(|it| outbox.push(&report(it)).unwrap());
+    outbox.release(48, Position::default()).unwrap();
+    let mut chip = shared.copy();
+    for at in Vec::from_iter((0..48).map(|it| chip.find(&report(it)))) {
+        chip.bytes[at] ^= 1;
+    }
+    chip.wipe(0..2 * 2048, 0);
+    chip.stuck.extend((0..2 * 2048).map(|at| (at, 0xff)));
+
+    let (mut outbox, shared) = chip.boot();
+    outbox.push(b"north").unwrap();
+
+    let found = Contents::of(&shared.copy().boot().0).reports;
+    assert_eq!(found, [Some(b"north".to_vec())]);
+}
+
+#[test]
+#[should_panic = "reports were erased"]
+fn known_issue_2045_nor_does_it_erase_those() {
+    assert_eq!(
+        sectors_lost_to_a_spell_from_a_boot(0),
+        0,
+        "reports were erased"
+    );
+}
+
 #[test]
 fn a_sector_of_unsent_reports_is_not_erased_however_long_it_reads_as_erased() {
     let (chip, held) = used_chip(8);

@@ -40,6 +40,43 @@ pub enum Misread {
     Spell(Range<usize>, u8),
     /// These bytes read as erased.
     Blank(Range<usize>),
+    /// Each byte comes one place late, as after a wrong count of dummy cycles.
+    Late,
+    /// On a bus of so many bytes, these lines of one lane are stuck at their values in `byte`.
+    Lines {
+        width: usize,
+        lane: usize,
+        lines: u8,
+        byte: u8,
+    },
+    /// Each read's first byte is erased.
+    First,
+    /// Each read's first byte has this bit set.
+    FirstBit(u8),
+    /// One byte in so many has a wrong bit, and never the same for long.
+    Noise(usize),
+}
+
+impl Misread {
+    /// Faults that leave most of each read right.
+    pub fn partial() -> impl Iterator<Item = Self> {
+        let lanes = [1, 2, 4]
+            .into_iter()
+            .flat_map(|width| (0..width).map(move |it| (width, it)));
+        let lines = lanes.flat_map(|(width, lane)| {
+            let lines = (0..8).map(|it| 1 << it).chain([0xff]);
+            lines.flat_map(move |lines| {
+                [0, 0xff].map(|byte| Self::Lines {
+                    width,
+                    lane,
+                    lines,
+                    byte,
+                })
+            })
+        });
+        let others = [Self::First, Self::Late, Self::Noise(5), Self::Noise(300)];
+        lines.chain(others).chain((0..8).map(Self::FirstBit))
+    }
 }
 
 #[derive(Clone)]
@@ -132,6 +169,24 @@ impl Flash for Shared {
             }
             Some(Misread::Spell(reads, byte)) if reads.contains(&chip.reads) => bytes.fill(*byte),
             Some(Misread::Blank(blank)) if blank.contains(&range.start) => bytes.fill(0xff),
+            Some(Misread::Late) => bytes.rotate_right(1),
+            Some(Misread::Lines {
+                width,
+                lane,
+                lines,
+                byte,
+            }) => {
+                let in_lane = range.zip(bytes).filter(|(at, _)| at % width == *lane);
+                in_lane.for_each(|(_, it)| *it = *it & !lines | byte & lines);
+            }
+            Some(Misread::First) => bytes[0] = 0xff,
+            Some(Misread::FirstBit(bit)) => bytes[0] |= 1 << bit,
+            Some(Misread::Noise(one_in)) => {
+                let mut rng = ChaCha8Rng::seed_from_u64(chip.reads as u64);
+                for byte in bytes {
+                    *byte ^= u8::from(rng.random_range(0..*one_in) == 0) << (chip.reads % 8);
+                }
+            }
             _ => {}
         }
         chip.reads += 1;

@@ -142,9 +142,15 @@ fn flash_that_is_too_small_is_refused() {
 /// Bug 1363.
 #[test]
 fn checkpoints_can_be_written_after_any_run_of_power_cuts() {
-    for seed in 0..600 {
+    for (seed, is_new) in (0..600).flat_map(|it| [(it, true), (it, false)]) {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let mut chip = Chip::new(4 + seed as u32 % 2, 8);
+        // A new chip's first checkpoint takes more power than any of these boots has.
+        if !is_new {
+            let (mut outbox, shared) = chip.boot();
+            outbox.number_from(Default::default()).unwrap();
+            chip = shared.copy();
+        }
         for boot in 0..60 {
             let (mut outbox, shared) = chip.boot();
             let had_position = outbox.position().is_some();

@@ -87,6 +87,16 @@ impl Tracker {
         }
     }
 
+    /// As a map finds it.
+    fn newest(&self) -> &[u8] {
+        let session = &self.group.session;
+        let making = wire::Making {
+            age_s: 0,
+            overtaken_by: session.made.last().unwrap().1,
+        };
+        &session.saved[session.saved.len() - 1 - making.places_back() as usize]
+    }
+
     /// Whether the group has the reports of both kinds, each kind in its order, and no others.
     fn is_all_saved_once(&self) -> bool {
         let advanced = |mut counts: [usize; 2], kind: usize| {
@@ -141,6 +151,105 @@ fn every_report_that_was_taken_is_saved_once_through_losses_and_power_cuts() {
         Some((seed, faults.into_iter().find(|it| it.0)?.1))
     };
     assert_eq!(Vec::from_iter((0..200).filter_map(fault)), []);
+}
+
+/// Bug 2246.
+#[test]
+fn a_power_cut_in_an_urgent_reports_ack_leaves_the_newest_of_its_second_the_newest() {
+    let cuts = (2..3000).step_by(47).flat_map(|it| [(0, it), (1, it)]);
+    for ((chip, power), after) in cuts.flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut tracker = Tracker::new(2);
+        tracker.push(false);
+        (0..20).for_each(|_| tracker.step(0.0));
+        let (vehicle, now) = (&mut tracker.vehicle, tracker.now);
+        (0..2).for_each(|it| vehicle.push_at(&[it; 900], now).unwrap());
+        vehicle.push_urgent(b"alarm", now).unwrap();
+        (0..after).for_each(|_| vehicle.push_at(b"all clear", now).unwrap());
+        tracker.chips[chip].0.borrow_mut().power = power;
+        (0..100).for_each(|_| tracker.step(0.0));
+
+        assert_eq!(tracker.group.session.saved.len(), 4 + after);
+        let expected = [&b"alarm"[..], b"all clear"][after];
+        assert!(tracker.newest() == expected, "{chip} {power} {after}");
+    }
+}
+
+/// It has had a report saved, and then three with no time are waiting.
+fn with_an_undated_backlog() -> Tracker {
+    let mut tracker = Tracker::new(2);
+    tracker.push(true);
+    (0..20).for_each(|_| tracker.step(0.0));
+    (0..3).for_each(|it| tracker.vehicle.push(&[it + 10; 900]).unwrap());
+    tracker
+}
+
+/// Bug 2351.
+#[test]
+fn undated_reports_that_follow_a_power_cut_in_an_urgent_push_are_newer() {
+    for power in (2..1000).step_by(13) {
+        let mut tracker = with_an_undated_backlog();
+        tracker.chips[1].0.borrow_mut().power = power;
+        let _ = tracker.vehicle.push_urgent(b"alarm", tracker.now);
+        tracker.reboot();
+        tracker.vehicle.push(b"all clear").unwrap();
+        tracker.reboot();
+        (0..100).for_each(|_| tracker.step(0.0));
+        assert!(tracker.newest() == b"all clear", "{power}");
+    }
+}
+
+#[test]
+#[should_panic = "older"]
+fn known_issue_2351_those_that_came_before_it_are_not() {
+    let mut tracker = with_an_undated_backlog();
+    tracker.chips[1].0.borrow_mut().power = 100;
+    (tracker.vehicle.push_urgent(b"alarm", tracker.now)).unwrap();
+    tracker.reboot();
+    (0..100).for_each(|_| tracker.step(0.0));
+    assert!(tracker.group.session.saved.contains(&b"alarm".to_vec()));
+    assert!(tracker.newest() == b"alarm", "an older one is the newest");
+}
+
+/// Bug 2381.
+#[test]
+fn the_newest_is_found_after_a_power_cut_in_an_urgent_reports_ack_and_another_boot() {
+    let cuts = (2..3000).step_by(47).flat_map(|it| [(0, it), (1, it)]);
+    for ((chip, power), after) in cuts.flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut tracker = with_an_undated_backlog();
+        (tracker.vehicle.push_urgent(b"alarm", tracker.now)).unwrap();
+        let cut = tracker.chips[chip].clone();
+        cut.0.borrow_mut().power = power;
+        while tracker.vehicle.pending() > 3 && cut.0.borrow().power > 1 {
+            tracker.step(0.0);
+        }
+        tracker.reboot();
+        if after > 0 {
+            tracker.vehicle.push(b"all clear").unwrap();
+        }
+        if after > 1 {
+            (tracker.vehicle.push_urgent(b"again", tracker.now)).unwrap();
+        }
+        tracker.reboot();
+        (0..100).for_each(|_| tracker.step(0.0));
+        let expected = [&b"alarm"[..], b"all clear", b"again"][after];
+        assert!(tracker.newest() == expected, "{chip} {power} {after}");
+    }
+}
+
+/// Bug 2381.
+#[test]
+fn so_it_is_after_a_lost_report_is_given_up_and_another_boot() {
+    for steps in 0..20 {
+        let mut tracker = with_an_undated_backlog();
+        (tracker.vehicle.push_urgent(b"alarm", tracker.now)).unwrap();
+        tracker.vehicle.push(&[20; 900]).unwrap();
+        let at = tracker.chips[0].copy().find(&[10; 900]);
+        tracker.chips[0].0.borrow_mut().wipe(at..at + 9, 0);
+        (0..steps).for_each(|_| tracker.step(0.0));
+        tracker.reboot();
+        (0..100).for_each(|_| tracker.step(0.0));
+        assert!(tracker.newest() == [20; 900], "{steps}");
+    }
 }
 
 /// Bug 1043.

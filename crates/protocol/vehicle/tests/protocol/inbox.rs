@@ -1,6 +1,6 @@
 //! The inbox against a server that offers whatever it likes, on flash that loses its power.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, ops::RangeInclusive, time::Duration};
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -282,7 +282,11 @@ fn with_an_open_command() -> impl Iterator<Item = (Bench, Vec<u8>)> {
 
 /// The receipt for a command that is offered both during a spell which lasts through a reset, and after it.
 fn after_a_reset_in_a_spell(bench: &mut Bench, envelope: &[u8], byte: u8) -> Option<Handled> {
-    bench.chip.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, byte));
+    after_a_reset_with(bench, envelope, Misread::Spell(0..usize::MAX, byte))
+}
+
+fn after_a_reset_with(bench: &mut Bench, envelope: &[u8], misread: Misread) -> Option<Handled> {
+    bench.chip.0.borrow_mut().misread = Some(misread);
     bench.reboot();
     assert_eq!(bench.offer(envelope), None);
     bench.chip.0.borrow_mut().misread = None;
@@ -333,6 +337,181 @@ fn no_spell_of_garbage_repeats_a_finished_command() {
         let receipt = after_a_reset_in_a_spell(&mut bench, &envelope, 0x5a);
         assert_eq!(receipt, Some(Handled::Done));
     }
+}
+
+/// Bug 2044.
+#[test]
+fn no_spell_of_steady_and_uneven_garbage_repeats_a_finished_command() {
+    for (mut bench, envelope) in with_an_open_command() {
+        bench.inbox.finish(b"done").unwrap();
+
+        let receipt = after_a_reset_with(&mut bench, &envelope, Misread::Late);
+        assert_eq!(receipt, Some(Handled::Done));
+    }
+}
+
+/// A command is finished, and the chip misreads for the whole of the next boot.
+fn check_a_boot_with_each(misreads: &[Misread]) {
+    for (mut bench, envelope) in with_an_open_command() {
+        bench.inbox.finish(b"done").unwrap();
+        let sound = bench.chip.copy();
+        for misread in misreads {
+            bench.chip = sound.powered();
+            bench.chip.0.borrow_mut().misread = Some(misread.clone());
+            let store = FlashStore::new(bench.chip.clone()).unwrap();
+            if let Ok(inbox) = Inbox::open(store, bench.vehicle.session()) {
+                bench.inbox = inbox;
+                assert_ne!(bench.offer(&envelope), Some(Handled::Received));
+            }
+            bench.chip.0.borrow_mut().misread = None;
+            bench.reboot();
+
+            assert_eq!(
+                bench.offer(&envelope),
+                Some(Handled::Done),
+                "forgotten after {misread:?}"
+            );
+        }
+    }
+}
+
+/// Bug 2243.
+#[test]
+fn no_spell_that_spoils_only_some_bits_repeats_a_finished_command() {
+    check_a_boot_with_each(&Vec::from_iter(Misread::partial()));
+}
+
+/// This bit of each page's first byte reads as 1.
+fn high_in_every_page(bit: u8) -> Misread {
+    Misread::Lines {
+        width: 256,
+        lane: 0,
+        lines: 1 << bit,
+        byte: 0xff,
+    }
+}
+
+/// Bug 2400.
+#[test]
+fn no_spell_that_sets_an_upper_bit_of_every_page_repeats_a_finished_command() {
+    check_a_boot_with_each(&Vec::from_iter((3..8).map(high_in_every_page)));
+}
+
+#[test]
+#[should_panic = "forgotten after"]
+fn known_issue_2400_nor_does_one_that_sets_the_lowest() {
+    check_a_boot_with_each(&[high_in_every_page(0)]);
+}
+
+#[test]
+fn a_new_inbox_works_with_worn_cells_in_its_only_exposed_slot() {
+    let (mut bench, mut chip) = (Bench::new(8), Chip::new(6, 8));
+    chip.stuck
+        .extend((0..1500).step_by(20).map(|at| (at, 0xff)));
+    bench.chip = chip.powered();
+    bench.reboot();
+
+    let envelope = bench.sign(command(1, 1, b"unlock"));
+    assert_eq!(bench.offer(&envelope), Some(Handled::Received));
+}
+
+/// Whether a new inbox takes a command, though these bits of its chip never change.
+fn takes_a_command(sectors: u32, stuck: impl Iterator<Item = (usize, u8)>) -> bool {
+    let (mut bench, mut chip) = (Bench::new(8), Chip::new(sectors, 8));
+    chip.wipe(0..chip.bytes.len(), 0xff);
+    chip.stuck.extend(stuck);
+    bench.chip = chip.powered();
+    bench.reboot();
+
+    let envelope = bench.sign(command(1, 1, b"unlock"));
+    bench.offer(&envelope) == Some(Handled::Received)
+}
+
+#[test]
+fn a_new_inbox_works_with_a_dead_second_sector_in_its_only_exposed_slot() {
+    assert!(takes_a_command(6, (2048..4096).map(|at| (at, 0xff))));
+}
+
+#[test]
+#[should_panic = "refused"]
+fn known_issue_2350_so_it_does_with_a_dead_first_sector() {
+    let dead = (0..2048).map(|at| (at, 0xff));
+    assert!(takes_a_command(6, dead), "refused");
+}
+
+#[test]
+#[should_panic = "refused"]
+fn known_issue_2350_so_it_does_with_a_bad_bit_line() {
+    for bit in 0..8 {
+        let line = (0..4096).step_by(256).map(|at| (at, 1 << bit));
+        assert!(takes_a_command(6, line), "refused with bit {bit}");
+    }
+}
+
+#[test]
+#[should_panic = "refused"]
+fn known_issue_2380_so_it_does_if_all_of_that_slot_is_dead() {
+    let dead = (0..4096).map(|at| (at, 0xff));
+    assert!(takes_a_command(6, dead), "refused");
+}
+
+/// The power fails at any point in the saves that follow a finished command, and the next boot is in a spell.
+fn check_a_power_cut_and_then_a_spell(slots: RangeInclusive<usize>) {
+    let bytes_a_save = InboxRecord::BYTES.next_multiple_of(2048) + InboxRecord::BYTES;
+    for (mut bench, envelope) in with_an_open_command() {
+        bench.inbox.finish(b"done").unwrap();
+        let (sound, next) = (bench.chip.copy(), bench.sign(command(99, 1, b"next")));
+        if !slots.contains(&(sound.bytes.len() / 4096)) {
+            continue;
+        }
+        for power in (1000..6 * bytes_a_save).step_by(bytes_a_save / 3) {
+            bench.chip = sound.powered();
+            bench.reboot();
+            bench.chip.0.borrow_mut().power = power;
+            bench.run(&[]);
+            if bench.offer(&next) == Some(Handled::Received) && bench.inbox.finish(b"").is_ok() {
+                bench.run(&[]);
+            }
+
+            let mut receipt = after_a_reset_in_a_spell(&mut bench, &envelope, 0xff);
+            if (bench.inbox.command()).is_some_and(|it| it.command.payload == b"next") {
+                bench.finish();
+            }
+            if bench.inbox.command().is_none() {
+                receipt = bench.offer(&envelope);
+            }
+            assert_ne!(
+                receipt.unwrap(),
+                Handled::Received,
+                "it was handed over again"
+            );
+        }
+    }
+}
+
+/// Bug 1609.
+#[test]
+fn three_slots_outlast_a_power_cut_and_then_a_spell() {
+    check_a_power_cut_and_then_a_spell(3..=5);
+}
+
+#[test]
+#[should_panic(expected = "it was handed over again")]
+fn known_issue_1609_two_slots_outlast_a_power_cut_and_then_a_spell() {
+    check_a_power_cut_and_then_a_spell(2..=2);
+}
+
+/// Bug 1765.
+#[test]
+fn the_last_result_is_repeated_for_no_other_senders_command() {
+    let (mut bench, it) = (Bench::new(9), command(1, 1, b"where are you?"));
+    let (to, holder) = (bench.vehicle.session(), "another.sender.wrenfield");
+    let anothers = envelope(it, to, &bench.group.root, holder, &[0, 0]);
+    bench.offer(&bench.sign(it));
+    bench.finish();
+
+    assert_eq!(bench.offer(&anothers), Some(Handled::Repeat));
+    assert_eq!(bench.offer(&bench.sign(it)), Some(Handled::Done));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Reports say when they were made, never too early, and a map can find the newest.
 
-use wire::Features;
-use wrenfield_vehicle::MemoryOutbox;
+use wire::{Features, Position};
+use wrenfield_vehicle::{MemoryOutbox, Outbox};
 
 use crate::world::{HOUR, Link, World, ms, secs};
 
@@ -24,10 +24,17 @@ fn errors(world: &World) -> Vec<f64> {
     saved.map(error).collect()
 }
 
+fn last_making(world: &World) -> wire::Making {
+    wire::Making {
+        age_s: 0,
+        overtaken_by: world.group.session.made.last().unwrap().1,
+    }
+}
+
 /// As a map finds it.
 fn newest(world: &World) -> Vec<u8> {
     let session = &world.group.session;
-    session.saved[session.saved.len() - 1 - session.made.last().unwrap().1 as usize].clone()
+    session.saved[session.saved.len() - 1 - last_making(world).places_back() as usize].clone()
 }
 
 fn out_of_coverage() -> World {
@@ -335,6 +342,281 @@ fn the_newest_of_one_second_is_found_after_a_reboot() {
             "{kinds:b} {online:?}"
         );
     }
+}
+
+/// Bug 2040.
+#[test]
+fn a_report_is_dated_as_well_after_a_reboot_at_any_part_of_a_second() {
+    for (before, after) in (0..100).map(|it| (ms(it / 10 * 110), ms(it % 10 * 110))) {
+        let mut world = out_of_coverage();
+        world.vehicle.set_date(HOUR + before, secs(0));
+        world.push_dated(100);
+        world.run_for(secs(30) + after);
+        world.reboot();
+        // The clock of the new boot is behind the old one by this much.
+        let missed = secs(1) + after - before;
+        world.vehicle.set_date(HOUR + before + missed, secs(0));
+        return_to_coverage(&mut world);
+        let error = errors(&world)[0] + missed.as_secs_f64();
+        assert!((0.0..2.1).contains(&error), "{before:?} {after:?}: {error}");
+    }
+}
+
+/// Bug 2041.
+#[test]
+fn a_report_that_is_pushed_late_is_not_taken_for_the_newest_after_a_reboot() {
+    for is_saved_first in [false, true] {
+        let mut world = out_of_coverage();
+        world.run_for(ms(30_500));
+        let earlier = world.now - ms(1);
+        world.push_urgent(b"here");
+        if is_saved_first {
+            return_to_coverage(&mut world);
+        }
+        let now = std::mem::replace(&mut world.now, earlier);
+        world.push_dated(100);
+        world.now = now;
+        world.reboot();
+        return_to_coverage(&mut world);
+        assert_eq!(newest(&world), b"here", "{is_saved_first}");
+    }
+}
+
+/// Bug 2042.
+#[test]
+fn a_clock_that_goes_back_at_a_boot_makes_no_old_urgent_report_the_newest() {
+    let mut world = out_of_coverage();
+    world.vehicle.set_date(HOUR + secs(10), secs(0));
+    world.push_urgent(b"here");
+    return_to_coverage(&mut world);
+    world.link = Link::DOWN;
+    for reports in [1, 0] {
+        world.reboot();
+        world.vehicle.set_date(HOUR, secs(0));
+        push_every_5_s(&mut world, reports);
+        world.run_for(secs(12));
+    }
+    return_to_coverage(&mut world);
+    assert_eq!(Some(&newest(&world)), world.pushed.last());
+}
+
+/// Bug 2241.
+#[test]
+fn the_newest_is_found_among_urgent_reports_and_those_that_have_no_time() {
+    for (kinds, length) in (0..64).flat_map(|kinds| [10, 700].map(|it| (kinds, it))) {
+        for reboots in [false, true] {
+            let mut world = out_of_coverage();
+            for nth in 0..6 {
+                match kinds >> nth & 1 {
+                    1 => world.push_urgent(&[nth]),
+                    _ => world.push(length),
+                }
+                world.run_for(secs(3));
+                if reboots {
+                    world.reboot();
+                }
+            }
+            return_to_coverage(&mut world);
+            let last = world.pushed.last().filter(|_| kinds < 32);
+            assert_eq!(
+                &newest(&world),
+                last.unwrap_or(&vec![5]),
+                "{kinds:b} {reboots}"
+            );
+            world.report_every(secs(5), 1);
+            assert_eq!(Some(&newest(&world)), world.pushed.last());
+        }
+    }
+}
+
+/// Bug 2351. Release 0.2.0 stored no note with an urgent report.
+#[test]
+fn beside_an_urgent_report_from_before_an_upgrade_only_a_date_shows_a_report_to_be_older() {
+    for undated in [0, 1, 5] {
+        let mut world = out_of_coverage();
+        world.vehicle.set_date(HOUR, secs(0));
+        push_every_5_s(&mut world, 20);
+        world.push_urgent(b"here");
+        (0..undated).for_each(|_| world.push(700));
+        let noted = world.vehicle.take_urgent_outbox().unwrap();
+        let mut urgent = MemoryOutbox::new(9);
+        noted.with_dated_report(0, |it, made| urgent.push_dated(it, made).unwrap());
+        world.vehicle.set_urgent_outbox(urgent).unwrap();
+        world.reboot();
+        return_to_coverage(&mut world);
+        let last = world.pushed.last().filter(|_| undated > 0);
+        assert_eq!(&newest(&world), last.unwrap_or(&b"here".to_vec()));
+    }
+}
+
+/// Bug 2242.
+#[test]
+fn a_backlog_keeps_its_times_through_a_reboot_though_its_last_reports_have_none() {
+    for undated in [1, 2, 3, 4, 40] {
+        let mut world = out_of_coverage();
+        // The next boot's clock begins so far behind this one's.
+        world.vehicle.set_date(HOUR, secs(0));
+        push_every_5_s(&mut world, 20);
+        for _ in 0..undated {
+            world.push(100);
+            let report = world.pushed.last().unwrap().clone();
+            world.made_at.insert(report, world.now);
+        }
+        world.reboot();
+        world.run_for(secs(100));
+        return_to_coverage(&mut world);
+
+        // It cannot know of the 5 s since the last time.
+        let errors = &errors(&world)[..20];
+        assert!(
+            errors.iter().all(|it| (0.0..7.1).contains(it)),
+            "{errors:?}"
+        );
+    }
+}
+
+/// A backlog that an urgent report has overtaken. That is saved, and most of the backlog is not.
+fn overtaken() -> World {
+    let mut world = out_of_coverage();
+    world.push_dated(100);
+    return_to_coverage(&mut world);
+    world.link = Link::DOWN;
+    push_every_5_s(&mut world, 500);
+    world.push_urgent(b"here");
+    world.link = Link::default();
+    while world.vehicle.pending() > 500 {
+        world.run_for(ms(1));
+    }
+    world
+}
+
+/// Bug 2043.
+#[test]
+fn it_vouches_for_a_pointer_only_to_a_group_that_knows_of_that() {
+    for (features, is_sure) in [(Features::ALL, true), (Features::OF_VERSION_2, false)] {
+        let mut world = overtaken();
+        world.group.features = features;
+        world.reboot();
+        world.drain();
+        assert_eq!(newest(&world), b"here");
+        assert_eq!(last_making(&world).is_sure(), is_sure);
+    }
+}
+
+/// Bug 2046.
+#[test]
+fn a_reboot_brings_back_no_pointer_from_before_a_renumbering() {
+    let mut world = overtaken();
+    world.link = Link::DOWN;
+    world.run_for(secs(5));
+    world.group.session.position.hash[0] ^= 1;
+    world.link = Link::default();
+    while world.acks().all(|it| it.renumbered.is_none()) {
+        assert!(world.vehicle.pending() > 0);
+        world.run_for(ms(1));
+    }
+    world.reboot();
+    world.drain();
+    assert_eq!(last_making(&world).places_back(), 0);
+}
+
+/// The group loses all that followed it, and the vehicle is renumbered.
+fn go_back_to_the_urgent_report(world: &mut World, is_kept: bool) {
+    world.link = Link::DOWN;
+    world.run_for(secs(5));
+    let session = &mut world.group.session;
+    let at = session.saved.iter().position(|it| it == b"here").unwrap();
+    session.saved.truncate(at + usize::from(is_kept));
+    session.made.truncate(session.saved.len());
+    session.position = (session.saved.iter()).fold(Position::default(), |at, it| at.after(it));
+    world.link = Link::default();
+    while world.acks().all(|it| it.renumbered.is_none()) {
+        assert!(world.vehicle.pending() > 0);
+        world.run_for(ms(1));
+    }
+}
+
+/// Bug 2247.
+#[test]
+fn a_renumbering_keeps_the_pointer_only_if_the_group_has_kept_the_urgent_report() {
+    for (is_kept, reboots) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = overtaken();
+        while world.vehicle.pending() > 400 {
+            world.run_for(ms(1));
+        }
+        go_back_to_the_urgent_report(&mut world, is_kept);
+        if reboots {
+            world.reboot();
+        }
+        world.drain();
+        let last = world.pushed.last().unwrap().clone();
+        assert_eq!(
+            newest(&world),
+            if is_kept { b"here".to_vec() } else { last }
+        );
+    }
+}
+
+/// Bug 2381.
+#[test]
+fn a_renumbering_makes_up_no_count_for_an_urgent_report_that_the_last_release_saved() {
+    let mut world = overtaken();
+    world.link = Link::DOWN;
+    world.push(100);
+    let mut urgent = world.vehicle.take_urgent_outbox().unwrap();
+    let mut note = urgent.position().unwrap();
+    note.hash[4..].fill(0);
+    urgent.number_from(note).unwrap();
+    world.vehicle.set_urgent_outbox(urgent).unwrap();
+    let reboot = |world: &mut World| {
+        world.reboot();
+        world.vehicle.set_date(HOUR, secs(0));
+    };
+    reboot(&mut world);
+    world.link = Link::default();
+    while world.vehicle.pending() > 400 {
+        world.run_for(ms(1));
+    }
+    go_back_to_the_urgent_report(&mut world, true);
+    reboot(&mut world);
+    world.drain();
+    assert_eq!(Some(&newest(&world)), world.pushed.last());
+}
+
+/// Bug 2249.
+#[test]
+fn no_report_goes_ahead_of_an_urgent_one_that_it_followed_though_another_is_waiting() {
+    for is_dated in [true, false] {
+        let mut world = out_of_coverage();
+        world.push_urgent(b"first");
+        match is_dated {
+            true => world.push_dated(100),
+            false => world.push(100),
+        }
+        world.push_urgent(b"second");
+        return_to_coverage(&mut world);
+        assert_eq!(world.group.session.saved[0], b"first");
+        assert_eq!(newest(&world), b"second");
+    }
+}
+
+#[test]
+#[should_panic = "dated before it was made"]
+fn known_issue_2245_a_report_from_before_its_boots_first_date_is_not_aged_by_the_next_boots() {
+    let mut world = out_of_coverage();
+    let date = secs(1_800_000_000);
+    world.vehicle.set_date(date, secs(0));
+    world.push_dated(100);
+    world.run_for(8 * HOUR);
+    world.reboot();
+    push_every_5_s(&mut world, 2);
+    world.reboot();
+    world.vehicle.set_date(date, secs(0));
+    return_to_coverage(&mut world);
+    assert!(
+        errors(&world).iter().all(|it| *it >= 0.0),
+        "dated before it was made"
+    );
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! `object_store` fails a whole page if one key has `//` or a control character, and takes `NAME/` for `NAME`. Other programs
 //! may write such keys.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use object_store::{
     ClientOptions,
@@ -15,11 +17,14 @@ use object_store::{
 use quick_xml::{Reader, events::Event};
 use serde::Deserialize;
 
+use super::bulk::Bulk;
+
+/// It has the client for bulk, if there is one.
 #[derive(Debug)]
-pub(super) struct WithoutForeignKeys;
+pub(super) struct WithoutForeignKeys(pub Option<Arc<Bulk>>);
 
 #[derive(Debug)]
-struct Filter(HttpClient);
+struct Filter(HttpClient, Option<Arc<Bulk>>);
 
 /// An object or a folder in a listing.
 #[derive(Deserialize)]
@@ -32,13 +37,18 @@ struct Row {
 impl HttpConnector for WithoutForeignKeys {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Filter(client)))
+        Ok(HttpClient::new(Filter(client, self.0.clone())))
     }
 }
 
 #[async_trait]
 impl HttpService for Filter {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(bulk) = &self.1
+            && let Some(outcome) = bulk.send(&request).await
+        {
+            return outcome;
+        }
         let query = request.uri().query().unwrap_or_default();
         let is_listing = query.split('&').any(|it| it == "list-type=2");
         let response = self.0.execute(request).await?;

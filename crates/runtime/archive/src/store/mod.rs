@@ -1,5 +1,6 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
+mod bulk;
 mod folder;
 mod foreign_keys;
 mod upload;
@@ -22,7 +23,7 @@ use std::{
 use bytes::Bytes;
 use futures_util::{FutureExt, TryStreamExt};
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
     memory::InMemory,
     multipart::MultipartStore,
@@ -35,6 +36,7 @@ use url::{Host, Url};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::{
+    bulk::{Bulk, ReadBack},
     folder::{Folder, RequiredMarks},
     versions::Versions,
 };
@@ -58,6 +60,7 @@ const LIST_PAGE_OBJECTS: u64 = 1000;
 pub struct Store {
     backend: Backend,
     client: Mutex<Option<Client>>,
+    is_on_credit: bool,
     is_closed: watch::Sender<bool>,
     counts: Counts,
     required_marks: RequiredMarks,
@@ -148,6 +151,13 @@ impl Store {
         }))
     }
 
+    /// For a server. Its uploads to a bucket, and its [checksums](Self::checksum), then give way to reports on the same links.
+    #[must_use]
+    pub fn on_credit(mut self) -> Self {
+        self.is_on_credit = true;
+        self
+    }
+
     /// For a simulation. `reach` is called for each request, and stands for the network: it may wait, or fail.
     /// `date_of` says when an object was written, since the library goes by the machine's own clock.
     pub fn in_memory(
@@ -162,6 +172,7 @@ impl Store {
         Self {
             backend,
             client: Mutex::default(),
+            is_on_credit: false,
             is_closed: watch::Sender::new(false),
             counts: Counts::default(),
             required_marks: RequiredMarks::default(),
@@ -297,8 +308,9 @@ impl Store {
 
     /// Reads the whole object in one request, and returns its XXH3. `pace` is told of each piece.
     pub fn checksum(&self, name: &str, mut pace: impl FnMut(u64)) -> Result<u64, Error> {
-        let mut checksum = Xxh3::new();
-        self.stream(name, |piece| {
+        let (mut checksum, mut options) = (Xxh3::new(), GetOptions::default());
+        options.extensions.insert(ReadBack);
+        self.stream(name, options, |piece| {
             checksum.update(piece);
             pace(piece.len() as u64);
             Ok(())
@@ -309,7 +321,7 @@ impl Store {
     /// For an object that fits in memory, and that nobody is in a hurry for.
     pub fn read_whole(&self, name: &str) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
-        self.stream(name, |piece| {
+        self.stream(name, GetOptions::default(), |piece| {
             bytes.extend_from_slice(piece);
             Ok(())
         })?;
@@ -319,10 +331,14 @@ impl Store {
     fn stream(
         &self,
         name: &str,
+        options: GetOptions,
         mut take: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut body = self
-            .request(TRANSFER_TIMEOUT, self.objects()?.get(&name.into()))?
+            .request(
+                TRANSFER_TIMEOUT,
+                self.objects()?.get_opts(&name.into(), options),
+            )?
             .into_stream();
         while let Some(piece) = self.wait_for(TRANSFER_TIMEOUT, body.try_next())? {
             self.counts
@@ -444,7 +460,7 @@ impl Store {
     pub fn copy(&self, from: &str, to: &str) -> Result<(), Error> {
         if self.folder()?.is_some() {
             let mut upload = self.upload(to);
-            self.stream(from, |piece| upload.write(piece))?;
+            self.stream(from, GetOptions::default(), |piece| upload.write(piece))?;
             return upload.finish();
         }
         self.request(
@@ -688,9 +704,9 @@ impl Store {
             Some(client) => client.handles,
             None => {
                 let (location, credentials) = (location.clone(), credentials.clone());
-                let marks = self.required_marks.clone();
+                let (marks, is_on_credit) = (self.required_marks.clone(), self.is_on_credit);
                 self.in_background(READ_TIMEOUT, move || {
-                    connect(&location, &credentials, marks)
+                    connect(&location, &credentials, marks, is_on_credit)
                 })??
             }
         };
@@ -776,6 +792,7 @@ fn connect(
     location: &Location,
     credentials: &str,
     required: RequiredMarks,
+    is_on_credit: bool,
 ) -> Result<Handles, Error> {
     let (bucket, prefix, endpoint, region) = match location {
         // It is not created, since a folder that is absent is most likely one that is not mounted.
@@ -801,9 +818,16 @@ fn connect(
         } => (bucket, prefix, endpoint, region),
     };
     let client = |key| AmazonS3ConfigKey::Client(key);
-    let mut builder = credentials::configure(credentials)?
+    let builder = credentials::configure(credentials)?;
+    let is_plain = endpoint.as_ref().is_some_and(|it| it.starts_with("http:"));
+    let is_local = endpoint.as_deref().is_some_and(is_on_this_machine);
+    let names_a_proxy = (builder.get_config_value(&client(ClientConfigKey::ProxyUrl))).is_some();
+    let bulk = (is_on_credit && !names_a_proxy).then(|| Bulk::new(is_plain, !is_local));
+    let mut builder = builder
         .with_bucket_name(bucket)
-        .with_http_connector(foreign_keys::WithoutForeignKeys)
+        .with_http_connector(foreign_keys::WithoutForeignKeys(
+            bulk.flatten().map(Arc::new),
+        ))
         // Our callers try again themselves, and set the deadlines.
         .with_retry(RetryConfig {
             max_retries: 1,
@@ -815,16 +839,13 @@ fn connect(
     if let Some(endpoint) = endpoint {
         builder = builder
             .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
-            .with_allow_http(endpoint.starts_with("http:"));
+            .with_allow_http(is_plain);
     }
-    if endpoint
-        .as_ref()
-        .is_some_and(|endpoint| endpoint.starts_with("http:"))
-    {
+    if is_plain {
         // Or a machine with no trusted certificates could not even build the client.
         builder = builder.with_config(client(ClientConfigKey::NoSystemCertificates), "true");
     }
-    if endpoint.as_deref().is_some_and(is_on_this_machine) {
+    if is_local {
         // The only way to ignore the environment's proxy is to name one, and then exclude everything from it.
         builder = builder
             .with_proxy_url("http://proxy.invalid")

@@ -47,6 +47,13 @@ impl Caller {
         }
     }
 
+    /// For a handler's own question. It must narrow whatever it passes on from the answer.
+    pub fn without_limits(&self) -> Self {
+        let mut caller = self.clone();
+        Arc::make_mut(&mut caller.holder).scope = Default::default();
+        caller
+    }
+
     pub fn is_admin(&self) -> bool {
         matches!(self.holder.identity, Identity::Admin(_))
     }

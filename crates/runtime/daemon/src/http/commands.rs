@@ -9,7 +9,7 @@ use api::{
 use axum::{
     Extension, Json,
     extract::{DefaultBodyLimit, Query as Parameters},
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     response::IntoResponse,
     routing::{MethodRouter, get, post},
 };
@@ -22,8 +22,8 @@ use wire::SessionId;
 use super::{
     call::Call,
     caller::{Api, Caller},
-    failure::{Failure, Reply},
-    routing,
+    failure::{Failure, Reply, Unavailable},
+    old_readers, routing,
     session_path::Session,
 };
 
@@ -135,14 +135,24 @@ async fn mailbox(Extension(caller): Api, Session(session): Session) -> Reply {
 async fn feed(
     Extension(caller): Api,
     Parameters(FeedQuery { cursor }): Parameters<FeedQuery>,
+    headers: HeaderMap,
 ) -> Reply {
     if let Some(CursorText(cursor)) = cursor {
         let only_from = sender_of(&caller);
-        return ask(&caller, mail::Request::Follow { cursor, only_from }).await;
+        let request = Request::Mail(mail::Request::Follow { cursor, only_from });
+        let mut answer: mail::Answer = caller.ask(request).await?;
+        if old_readers::may_be_an_old_client(&headers) {
+            answer.next.iter_mut().for_each(|it| it.reading = None);
+        }
+        return Ok(Json(Commands::from(answer)).into_response());
     }
     let roots = routing::roots(&caller).await?;
-    let start = |shard| CursorText(Cursor { shard, after: 0 });
+    // Without it, a new reader would be told that it had missed all that was ever forgotten.
+    let now = (caller.call(Call::Look).await?.time).ok_or(Unavailable::NotRunning)?;
+    let start = |shard| CursorText(Cursor::new(shard, 0));
+    let place = |shard| CursorText(Cursor::new(shard, mail::last_change_before(now)));
     let page = Commands {
+        now: roots.first().copied().map(place),
         next: roots.into_iter().map(start).collect(),
         ..Commands::default()
     };

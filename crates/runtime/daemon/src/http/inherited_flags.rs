@@ -8,13 +8,18 @@ use std::collections::BTreeSet;
 use api::Cursor;
 use directory::{LogId, Phase};
 use server::{FeedPage, Flagged, Query, Summary};
-use wire::ShardId;
+use tokio::task::JoinSet;
+use wire::{SessionId, ShardId};
 
 use super::{
     caller::Caller,
     failure::Failure,
     queries::{MAX_WAITS, ask},
+    scopes,
 };
+
+/// Well within the calls that one reader may have under way, even if it reads several shards.
+const ASKED_AT_ONCE: usize = 32;
 
 pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure> {
     let directory = caller.directory()?;
@@ -34,34 +39,53 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
     }
     let sessions = BTreeSet::from_iter(page.reports.iter().map(|it| it.session));
     let heirs = BTreeSet::from_iter(sessions.iter().filter_map(|it| layout.shard_of(*it)));
-    // One that was given up has no alarms to tell of, and must not keep readers from what its ancestors have.
-    for heir in heirs
-        .into_iter()
-        .filter(|it| !layout.has_given_up(LogId::Shard(*it)))
-    {
-        let probe = alarms_of(heir, caller).await?;
-        let alarms = probe.flagged.map_or(0, |it| it.alarms);
-        // One that has just split in turn counts none.
-        if alarms == 0 && probe.children.is_none() {
+    let mut heirs = Vec::from_iter(heirs.into_iter().map(|it| (it, layout.shards[&it].bucket)));
+    while let Some((heir, bucket)) = heirs.pop() {
+        // It has no alarms to tell of, and must not keep readers from what its ancestors have.
+        if layout.has_given_up(LogId::Shard(heir)) {
             continue;
         }
-        let flagged = page.flagged.get_or_insert_default();
-        for &session in sessions
-            .iter()
-            .filter(|it| layout.shard_of(**it) == Some(heir))
-        {
-            let query = Query::Summary {
-                session,
-                by_admin: false,
-            };
-            let summary: Option<Summary> = ask(caller, query, MAX_WAITS).await?;
-            if summary.is_some_and(|it| it.perhaps_incomplete) {
-                flagged.sessions.insert(session);
-            }
+        let probe = alarms_of(heir, &caller.without_limits()).await?;
+        if let Some((children, halves)) = probe.children.zip(bucket.halves()) {
+            heirs.extend(children.map(|it| it.shard).into_iter().zip(halves));
+        } else if let Some(mut alarms) = probe.flagged.filter(|it| it.alarms > 0) {
+            let own = Vec::from_iter(sessions.iter().copied().filter(|it| bucket.contains(*it)));
+            let flagged = page.flagged.get_or_insert_default();
+            (flagged.sessions).extend(flagged_among(own, &alarms, caller).await?);
+            scopes::narrow_flags(&caller.holder.scope, &mut alarms, layout);
+            flagged.alarms = (flagged.alarms + alarms.alarms).max(flagged.sessions.len() as u64);
         }
-        flagged.alarms = (flagged.alarms + alarms).max(flagged.sessions.len() as u64);
     }
     Ok(())
+}
+
+/// `probe` has all the alarms of the open shard that has `sessions`.
+async fn flagged_among(
+    mut sessions: Vec<SessionId>,
+    probe: &Flagged,
+    caller: &Caller,
+) -> Result<Vec<SessionId>, Failure> {
+    if !probe.sessions.is_empty() {
+        // Those that found no room in the list count as one more.
+        let flags_everyone = probe.alarms > probe.sessions.len() as u64;
+        sessions.retain(|it| flags_everyone || probe.sessions.contains(it));
+        return Ok(sessions);
+    }
+    // A leader of release 0.2.0 lists none. A page has thousands of sessions, and each question takes a quorum.
+    let mut flagged = Vec::new();
+    for some in sessions.chunks(ASKED_AT_ONCE) {
+        let mut answers = JoinSet::new();
+        for &session in some {
+            let (caller, by_admin) = (caller.clone(), false);
+            let query = Query::Summary { session, by_admin };
+            answers.spawn(async move { (session, ask(&caller, query, MAX_WAITS).await) });
+        }
+        for (session, summary) in answers.join_all().await {
+            let summary: Option<Summary> = summary?;
+            flagged.extend(summary.and_then(|it| it.perhaps_incomplete.then_some(session)));
+        }
+    }
+    Ok(flagged)
 }
 
 /// A page with no reports, which counts the alarms that the caller may know of.

@@ -1,14 +1,18 @@
 //! Keeps the readers of release 0.1.0 working. Their client refuses a directory that has any later role, limit or zone.
+//! That of 0.2.0 likewise refuses a cursor of the feed of commands that names its history.
 
 use api::{Identity, PublicDirectory};
 use axum::http::{HeaderMap, header::USER_AGENT};
 use directory::GroupVersion;
 
-/// That client names neither itself nor a version, and always sends a timeout. An admin may sign what it reads, so it
-/// is given everything, whatever its release.
+/// An admin may sign what it reads, so it is given everything, whatever its release.
 pub fn may_be_one(identity: &Identity, headers: &HeaderMap) -> bool {
-    matches!(identity, Identity::Reader(_))
-        && headers.contains_key(api::TIMEOUT_HEADER)
+    matches!(identity, Identity::Reader(_)) && may_be_an_old_client(headers)
+}
+
+/// Ours always sends a timeout, and never names itself. It names a version in a call whose answer has changed since.
+pub fn may_be_an_old_client(headers: &HeaderMap) -> bool {
+    headers.contains_key(api::TIMEOUT_HEADER)
         && !headers.contains_key(api::VERSION_HEADER)
         && !headers.contains_key(USER_AGENT)
 }

@@ -51,6 +51,20 @@ pub fn leads_to(scope: &Scope, shard: ShardId, layout: &Layout) -> bool {
     scope.reaches_under(shard.prefix(), layout) != Some(false)
 }
 
+/// Takes out other vehicles' alarms.
+pub fn narrow_flags(scope: &Scope, flagged: &mut Flagged, layout: &Layout) {
+    let Flagged {
+        alarms,
+        sessions,
+        follows_loss: _,
+    } = flagged;
+    if scope.is_partial() {
+        sessions.retain(|it| scope.reaches(*it, layout));
+        let flags_everyone = *alarms > Flagged::MAX_LISTED as u64;
+        *alarms = (sessions.len() as u64).max(flags_everyone.into());
+    }
+}
+
 /// Takes out all that is about other vehicles.
 pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
     let reaches = |session| scope.reaches(session, layout);
@@ -71,15 +85,8 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
         }) => {
             reports.retain(|it| reaches(it.session));
             // It stays even if nothing is left in it, as the sign that the reader's other alarms have yet to be counted.
-            if let Some(Flagged {
-                alarms,
-                sessions,
-                follows_loss: _,
-            }) = flagged.as_deref_mut()
-            {
-                sessions.retain(|it| reaches(*it));
-                let flags_everyone = *alarms > Flagged::MAX_LISTED as u64;
-                *alarms = (sessions.len() as u64).max(flags_everyone.into());
+            if let Some(flagged) = flagged {
+                narrow_flags(scope, flagged, layout);
             }
             if let Some(names) = names {
                 **names = names.iter().filter(|it| reaches(it.0)).collect();

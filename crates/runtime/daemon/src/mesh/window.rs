@@ -1,6 +1,6 @@
 //! What the kernel knows of one TCP connection's path, and of its congestion window.
 
-use std::{io, mem, os::fd::AsRawFd, time::Duration};
+use std::{io, time::Duration};
 
 use mio::net::TcpStream;
 
@@ -29,7 +29,7 @@ pub struct Window {
 
 impl Window {
     pub fn of(socket: &TcpStream) -> io::Result<Self> {
-        let info = tcp_info(socket)?;
+        let info = host::tcp::info(socket)?;
         let packets = match info.tcpi_ca_state == NOTHING_LOST || info.tcpi_unacked == 0 {
             true => info.tcpi_snd_cwnd.saturating_sub(info.tcpi_unacked),
             false => 0,
@@ -45,18 +45,5 @@ impl Window {
             round_trip: smoothed.saturating_sub(ACK_DELAY).max(distance),
             distance,
         })
-    }
-}
-
-#[expect(unsafe_code, reason = "neither socket2 nor rustix reads TCP_INFO")]
-fn tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
-    // SAFETY: it holds only integers.
-    let mut info: libc::tcp_info = unsafe { mem::zeroed() };
-    let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    let into = (&raw mut info).cast();
-    // SAFETY: the socket is open, and the kernel writes at most `length` bytes, which `info` has.
-    match unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut length) } {
-        0 => Ok(info),
-        _ => Err(io::Error::last_os_error()),
     }
 }

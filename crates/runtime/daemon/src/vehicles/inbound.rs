@@ -30,6 +30,8 @@ const SLOT_BYTES: usize = 1500;
 #[derive(Default)]
 pub struct Batch {
     opener: Opener,
+    /// No datagram in it came before this.
+    empty_at: Duration,
     pub opened: OpenedBatch,
     /// The routers that asked whether this server is healthy.
     pub probes: Vec<SocketAddr>,
@@ -52,6 +54,9 @@ pub struct Inbound {
     pub(super) last_taken: usize,
     /// When the first of the reads began that have each left datagrams unread.
     behind_since: Option<Duration>,
+    /// The last two turns that knew of no datagram to read. The process may have been paused between the later one's
+    /// look at the socket and its look at the clock, so only the earlier is sure.
+    empty_at: [Duration; 2],
 }
 
 struct Reader {
@@ -95,6 +100,7 @@ impl Inbound {
             readable: false,
             last_taken: 0,
             behind_since: None,
+            empty_at: [clock::now(); 2],
         })
     }
 
@@ -105,7 +111,7 @@ impl Inbound {
         opener: Opener,
         mut deliver: impl FnMut(&mut Batch),
     ) -> io::Result<()> {
-        let mut ready = Vec::new();
+        let (began, mut ready) = (clock::now(), Vec::new());
         for reader in &mut self.readers {
             ready.extend(reader.take());
         }
@@ -131,6 +137,9 @@ impl Inbound {
             batch.error.take().map_or(Ok(()), Err)?;
             deliver(&mut batch);
             self.spare.push(batch);
+        }
+        if !self.readable && self.is_idle() {
+            self.empty_at = [self.empty_at[1], began];
         }
         Ok(())
     }
@@ -161,7 +170,7 @@ impl Inbound {
     fn begin_read(&mut self, opener: Opener) -> (Duration, Batch) {
         self.readable = false;
         let mut batch = self.spare.pop().unwrap_or_default();
-        batch.opener = opener;
+        (batch.opener, batch.empty_at) = (opener, self.empty_at[0]);
         (clock::now(), batch)
     }
 
@@ -212,10 +221,15 @@ impl Source {
                     0
                 });
             batch.datagrams += count;
-            let now = clock::now();
+            let (wall, now) = (clock::wall(), clock::now());
             for datagram in self.incoming.iter() {
                 if let Some((path, bytes)) = self.unwrap(datagram, batch) {
-                    opener.open(now, path, bytes, &mut batch.opened);
+                    // The kernel goes by the wall clock, which may have been set since.
+                    let waited = datagram.received_at.map(|at| wall.saturating_sub(at));
+                    let came_at = now
+                        .saturating_sub(waited.unwrap_or_default())
+                        .max(batch.empty_at);
+                    opener.open(came_at..now, path, bytes, &mut batch.opened);
                 }
             }
         }

@@ -67,6 +67,7 @@ impl VehicleSocket {
         let options = udp::Options {
             buffer_bytes: api::HostCounters::BUFFER_BYTES as usize,
             packet_info,
+            timestamps: true,
             gso: routers.is_some_and(|routers| !routers.reply_singly),
             ..udp::Options::default()
         };

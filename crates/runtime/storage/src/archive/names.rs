@@ -1,8 +1,15 @@
 //! What things in the store are called, and what a listing shows by those names.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 use archive::Error;
+use server::{
+    Backup,
+    pedigree::{self, Pedigree},
+};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -31,9 +38,81 @@ pub(super) fn folder_of_this_history(
     format!("group-{:016x}/{kind}/{shard}{history}", connection.group)
 }
 
+/// The shards that no longer exist, and whose folders `root` looks after.
+pub(super) fn lost_shards(
+    shared: &Shared,
+    connection: &Connection,
+    root: ShardId,
+) -> Result<Vec<ShardId>, Error> {
+    let mut lost = undone_shards(shared, connection, root)?;
+    lost.extend(
+        forgotten_children(shared, connection, root)?
+            .backups
+            .into_keys(),
+    );
+    lost.sort();
+    lost.dedup();
+    Ok(lost)
+}
+
+/// The shards under a root whose split an unsafe recovery has forgotten.
+#[derive(Default)]
+pub(super) struct Forgotten {
+    pub backups: BTreeMap<ShardId, Backup>,
+    /// Why there may be more. It holds up a purge, and nothing else.
+    pub doubt: Option<String>,
+}
+
+/// Our directory may lack a child that is new, or that a thief has left out. So only its parent's backup can tell.
+pub(super) fn forgotten_children(
+    shared: &Shared,
+    connection: &Connection,
+    root: ShardId,
+) -> Result<Forgotten, Error> {
+    let Some(directory) =
+        (shared.directory()).filter(|it| root.is_root() && it.layout.unsafe_recoveries.count > 0)
+    else {
+        return Ok(Forgotten::default());
+    };
+    let (layout, group) = (&directory.layout, connection.group);
+    let (mut found, mut doubt) = (BTreeMap::new(), None);
+    let mut unread = connection.call(|store| backups::shards(store, group))?;
+    unread.retain(|it| it.prefix() == root.prefix() && !layout.shards.contains_key(it));
+    while let Some(shard) = unread.pop() {
+        if found.contains_key(&shard) {
+            continue;
+        }
+        match connection.call(|store| Ok(backups::read(store, group, shard)))? {
+            Ok(Some(backup)) => {
+                unread.extend(backup.group.layout.ancestry(shard).nth(1));
+                found.insert(shard, backup);
+            }
+            Ok(None) => {}
+            Err(Error::Invalid(why)) => {
+                doubt = Some(format!(
+                    "a shard that an unsafe recovery forgot may have erased reports, and {why}; put a good copy back, or if \
+                     `wrenfield status` does not list that shard, delete its folders"
+                ))
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let pedigrees = found.iter().map(|(&id, it)| (id, Pedigree::of(it)));
+    let lost = pedigree::lost_among(&pedigrees.collect());
+    found.retain(|id, it| {
+        lost.contains(id)
+            && !layout.shards.contains_key(id)
+            && it.group.signed.history_rank() == directory.signed.history_rank()
+    });
+    Ok(Forgotten {
+        backups: found,
+        doubt,
+    })
+}
+
 /// The shards that began after the copies that the group went back to, and that `root` looks after. Those are its own
 /// prefix's. The first root of a region also takes the prefixes that have none.
-pub(super) fn lost_shards(
+fn undone_shards(
     shared: &Shared,
     connection: &Connection,
     root: ShardId,

@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
-use archive::Error;
-use directory::{Object, ServerId};
-use types::{ArchiveProbe, ProbeStep, Probed};
+use archive::{Error, Store};
+use directory::{Object, ServerId, Trust};
+use server::Endings;
+use types::{ArchiveProbe, KeyRecord, ProbeStep, Probed};
 use wire::ShardId;
 
 use super::{Work, spawn, sweep};
@@ -89,6 +90,34 @@ fn compare(shared: &Shared, probe: &ArchiveProbe, shard: ShardId) -> Result<u64,
     Ok(lacking.iter().filter(|it| needed.contains(it)).count() as u64)
 }
 
+/// A thief may have made a backup from before the last cure, so that can end keys, but give none.
+fn ended_keys(
+    shared: &Shared,
+    store: &Store,
+    root: ShardId,
+    our_log: u64,
+) -> Result<Vec<KeyRecord>, Error> {
+    let (group, ours) = (group(shared)?, shared.directory());
+    let mut is_trusted = true;
+    let mut read = |shard| {
+        let backup = crate::backups::read(store, group, shard)?;
+        let trust = (backup.as_ref().zip(ours.as_ref())).map(|(it, ours)| it.trust(ours));
+        is_trusted &= trust != Some(Trust::Ended);
+        Ok::<_, Error>(backup.filter(|_| trust != Some(Trust::Forged)))
+    };
+    let family = Endings::of_family(read(root)?, read)?;
+    let keys = Endings::ended_keys(family, our_log).map(|it| match is_trusted {
+        true => it,
+        false => KeyRecord {
+            public_key: None,
+            revoked: true,
+            replacements: Vec::new(),
+            ..it
+        },
+    });
+    Ok(keys.collect())
+}
+
 fn group(shared: &Shared) -> Result<u64, Error> {
     let group = shared.directory().map(|it| it.group);
     group.ok_or_else(|| Error::Invalid("this server is starting".into()))
@@ -144,6 +173,25 @@ fn carry_out(
                 let (known, root) = (&ours.signed.credentials, ours.roots().current());
                 probed.credentials = Some(backup.group.signed.credentials)
                     .filter(|it| !known.includes(it) && it.is_from(group, &root, known));
+            }
+        }
+        ProbeStep::RecallKeys {
+            root,
+            log_number,
+            after,
+        } => {
+            store.ping(group, MARK_TIMEOUT)?;
+            store.require_mark(group);
+            let keys = ended_keys(shared, &store, root, log_number)?.into_iter();
+            let later = keys.filter(|it| Some(it.session) > after);
+            probed.keys = later.take(KeyRecord::MAX_IN_A_CALL).collect();
+            let is_anothers = |it: server::Backup| {
+                (it.group.layout.claim_for(root)).is_some_and(|it| it.log_number != log_number)
+            };
+            if after.is_none()
+                && crate::backups::read(&store, group, root)?.is_some_and(is_anothers)
+            {
+                probed.backed_up = vec![root];
             }
         }
         ProbeStep::FindMove { unnoted } => {

@@ -14,16 +14,16 @@ use std::{
 };
 
 use archive::{Error, Listed};
-use directory::{Erasure, Lack, Object, Piece, Trust};
+use directory::{Asked, Erasure, Lack, Object, Piece, Stretch, Trust};
 use keys::{GroupTime, WallTime};
 use segments::{CheckedPiece, FIRST_KEY, NewFile, Part, ReadAhead, ReadAt, Writer, interleave};
-use server::{Backup, Sweep};
+use server::{Backup, Sweep, pedigree};
 use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     Connection, connect, fence,
-    names::{draw_upload, lost_shards},
+    names::{Forgotten, draw_upload, forgotten_children, lost_shards},
     object::{READ_BYTES, Remote},
     purge::is_whole,
     vouchers::{self, Voucher},
@@ -98,7 +98,32 @@ pub(super) fn tend(
     }
     let unfinished = &purged[erasures.finished() as usize..];
     let obstacle = tend_each(&strays, shared, connection, sweep, unfinished, may_change);
+    let obstacle = match obstacle {
+        None if is_purging => mail_in_forgotten_backups(shared, connection, sweep, unfinished)?,
+        obstacle => obstacle,
+    };
     Ok(obstacle.filter(|_| is_purging).or(forgotten))
+}
+
+/// No log is left to replace those backups. Without them, a table's keeper and a restore would miss their shards.
+fn mail_in_forgotten_backups(
+    shared: &Shared,
+    connection: &Connection,
+    sweep: &Sweep,
+    erasures: &[Erasure],
+) -> Result<Option<String>, Error> {
+    let Forgotten { backups, doubt } = forgotten_children(shared, connection, sweep.shard)?;
+    let has_any = |it| pedigree::has_mail_of(it, erasures.iter().map(|it| it.session));
+    let advice = backups.values().any(has_any).then(|| {
+        let folders = |it| format!("shard-{it}/ holds/{it}/ backups/{it}/");
+        format!(
+            "erased commands or results are still in the backups of shards whose split an unsafe recovery forgot. In \
+             group-{:016x}/, delete {} with any earlier versions, and then restart any `wrenfield table`",
+            connection.group,
+            Vec::from_iter(backups.keys().map(folders)).join(" ")
+        )
+    });
+    Ok(advice.or(doubt))
 }
 
 fn tend_each(
@@ -423,6 +448,24 @@ impl Stray {
         Ok((object, garbled))
     }
 
+    /// In which its shard ended, if that is a lost one and any of `erasures` goes by that.
+    fn last_stretch(
+        &self,
+        connection: &Connection,
+        sweep: &Sweep,
+        erasures: &[&Erasure],
+    ) -> Result<Option<Stretch>, Error> {
+        let goes_by_it = |it: &&Erasure| it.asked.all_before == Asked::WITHOUT_A_CUT;
+        if self.shard == sweep.shard || !erasures.iter().any(goes_by_it) {
+            return Ok(None);
+        }
+        let backup = backups::read(&connection.store, connection.group, self.shard)?;
+        Ok(backup.map(|Backup { group, .. }| {
+            let recoveries = group.layout.unsafe_recoveries.count;
+            (group.signed.history_rank(), recoveries)
+        }))
+    }
+
     fn what_is_left(
         &self,
         shared: &Shared,
@@ -484,13 +527,16 @@ impl Stray {
         let voucher = voucher.map_err(|_| segments::Error::Unavailable(id))?;
         let mut writer = Writer::create_for(shared.data_dir.path(), std::slice::from_ref(&part))?;
         let cut_at = sweep.manifest.cuts.last().map(|it| it.at);
+        let ended_in = self.last_stretch(connection, sweep, erasures);
+        let ended_in = ended_in.map_err(|_| segments::Error::Unavailable(id))?;
         let mut taken = BTreeMap::new();
         let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
             let erases = |it: &Erasure| match self.is_own {
                 true => report.seq < it.below,
-                false => it
-                    .asked
-                    .means(report.seq, GroupTime(report.position_ms), cut_at),
+                false => {
+                    (it.asked).means(report.seq, GroupTime(report.position_ms), cut_at)
+                        || ended_in.is_some_and(|stretch| it.asked.means_all_from(stretch))
+                }
             };
             if shared.is_stopped() {
                 return Err(segments::Error::Stopped);

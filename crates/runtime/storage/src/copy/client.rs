@@ -74,6 +74,17 @@ impl Peers {
         })
     }
 
+    /// For what a log may be waiting on. A kept connection to a machine that has lost power is silent for all of
+    /// [`STALL_TIMEOUT`], whereas a new one reaches whichever process runs now, or soon fails.
+    pub fn ask_on_a_new_connection(
+        &self,
+        peer: ServerId,
+        request: &Request,
+    ) -> Result<Reply, CopyError> {
+        lock(&self.idle).retain(|idle| idle.to != peer);
+        self.ask(peer, request)
+    }
+
     /// Asks for `range` in parts, as fast as the peer's [`Credit`] allows. Returns the reply to each part.
     pub fn ask_in_parts(
         &self,

@@ -29,8 +29,9 @@ pub fn fetch(
         .into_iter()
         .chain(others)
         .take_while(|_| !shared.is_stopped() && !replica.is_retired());
+    let request = Request::Checkpoint { log, after };
     let fetched = peers.find_map(|peer| {
-        match shared.peers.ask(peer, &Request::Checkpoint { log, after }) {
+        match shared.peers.ask_on_a_new_connection(peer, &request) {
             Ok(Reply::Checkpoint(checkpoint)) => {
                 tracing::info!(
                     "fetched the checkpoint of {log} at entry {} from server {peer}",

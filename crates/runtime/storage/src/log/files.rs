@@ -294,7 +294,11 @@ impl FileSystem for Files {
         match spares.deleted.remove(from.as_ref()) {
             true => {}
             false if spares.are_shunned => self.delete(from)?,
-            false if self.is_disk_slow.load(Ordering::Relaxed) => {
+            // The engine also renames its spares as it closes, when no report waits and no reclaim will follow.
+            false
+                if self.is_disk_slow.load(Ordering::Relaxed)
+                    && self.is_the_writers(to.as_ref()) =>
+            {
                 spares.passed_over.push(from.as_ref().to_owned())
             }
             false => return self.rename(from, to),

@@ -122,6 +122,13 @@ impl Log {
     }
 }
 
+impl Drop for Log {
+    /// The next start would not know of them.
+    fn drop(&mut self) {
+        self.files.delete_spares_passed_over();
+    }
+}
+
 fn add_provenance(batch: &mut raft_engine::LogBatch, it: &Provenance) -> Result<(), Failure> {
     let put = batch.put(
         PROVENANCE_GROUP,
@@ -190,5 +197,98 @@ fn log_of(group: u64) -> Option<LogId> {
         1 => Some(LogId::Control),
         PADDING_GROUP | PROVENANCE_GROUP => None,
         _ => Some(LogId::Shard(ShardId(group.checked_sub(2)?))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeMap, sync::atomic::Ordering};
+
+    use super::*;
+    use crate::{disk::unreadable::GiveUp, list};
+
+    const FILE_BYTES: usize = 4 << 10;
+
+    fn start(folder: &Path) -> Log {
+        let tuning = Tuning {
+            log_file_bytes: FILE_BYTES as u64,
+            ..Tuning::default()
+        };
+        let replicas = &mut BTreeMap::new();
+        Log::recover(folder, tuning, u64::MAX, GiveUp::Nothing, replicas).unwrap()
+    }
+
+    fn fill_a_file(log: &Log) {
+        let mut batch = raft_engine::LogBatch::default();
+        batch.delete(PADDING_GROUP, vec![0; FILE_BYTES]);
+        batch.add_command(PADDING_GROUP, Command::Clean);
+        log.write(&mut batch).unwrap();
+    }
+
+    fn log_after_reclaiming(files: u64, folder: &Path) -> Log {
+        let log = start(folder);
+        (0..files).for_each(|_| fill_a_file(&log));
+        log.reclaim().unwrap();
+        log
+    }
+
+    fn assert_that_a_start_knows_every_file(folder: &Path) {
+        let log = start(folder);
+        let (first, last) = (log.engine).file_span(raft_engine::internals::LogQueue::Append);
+        assert!(first > RECLAIM_ABOVE_FILES, "nothing was reclaimed");
+        let mut files = list(folder).unwrap();
+        files.retain(|it| it.to_str().unwrap().contains(".raftlog"));
+        let known = last - first + 1;
+        assert_eq!(files.len() as u64, known, "files are stranded: {files:?}");
+    }
+
+    /// Bug 2261. The engine ignores any file that a hole parts from its newest.
+    #[test]
+    fn a_stop_on_a_slow_disk_leaves_no_spare_file_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = log_after_reclaiming(2 * RECLAIM_ABOVE_FILES, folder.path());
+        log.files.is_disk_slow.store(true, Ordering::Relaxed);
+        // This passes a spare over, and no reclaim follows.
+        fill_a_file(&log);
+        drop(log);
+
+        assert_that_a_start_knows_every_file(folder.path());
+    }
+
+    /// After the reclaim it fills two files. The disk may be slow for the first.
+    fn assert_that_a_kill_strands_nothing(files_reclaimed: u64, is_disk_slow: bool) {
+        let [folder, killed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let log = log_after_reclaiming(files_reclaimed, folder.path());
+        for is_slow in [is_disk_slow, false] {
+            log.files.is_disk_slow.store(is_slow, Ordering::Relaxed);
+            fill_a_file(&log);
+        }
+
+        // Nothing is writing, so these are the files that a kill would leave.
+        for file in list(folder.path()).unwrap() {
+            fs::copy(&file, killed.path().join(file.file_name().unwrap())).unwrap();
+        }
+        start(killed.path()).reclaim().unwrap();
+
+        assert_that_a_start_knows_every_file(killed.path());
+    }
+
+    #[test]
+    fn a_kill_after_a_usual_reclaim_leaves_no_spare_file_behind() {
+        assert_that_a_kill_strands_nothing(RECLAIM_ABOVE_FILES + 5, false);
+    }
+
+    /// One spare is passed over, and the next leaves a hole as it is reused.
+    #[test]
+    #[should_panic(expected = "files are stranded")]
+    fn known_issue_2261_nor_does_a_kill_after_a_slow_sync() {
+        assert_that_a_kill_strands_nothing(RECLAIM_ABOVE_FILES + 5, true);
+    }
+
+    /// The engine keeps the oldest files as spares, and leaves a hole as it deletes the rest.
+    #[test]
+    #[should_panic(expected = "files are stranded")]
+    fn known_issue_2261_nor_does_a_kill_after_a_long_log_was_reclaimed() {
+        assert_that_a_kill_strands_nothing(2 * RECLAIM_ABOVE_FILES, false);
     }
 }

@@ -19,7 +19,7 @@ use keys::{ClockOffset, WallTime};
 use segments::{create_folder, sync_folder};
 use server::{
     Backup, Checkpoint,
-    restore::{Refill, Salvage},
+    restore::{EarlierCounts, Refill, Salvage},
 };
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,13 +47,14 @@ const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
 pub const PING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Decides which of `base`'s segments are written again, from the disks' `refill` and from unlisted parts. `None` if no
-/// disk has the shard and no upload is of use, and `base` is then as it was.
+/// disk has the shard and no upload is of use, and `base` is then as it was. Plan parents first, all with the same `counts`.
 pub fn plan(
     stores: &Stores,
     vouchers: &Vouchers,
     disks: &[StoppedDisk],
     base: &mut Backup,
     refill: Option<Refill>,
+    counts: &mut EarlierCounts,
 ) -> Result<Option<Refill>, Error> {
     let (uploads, has_disks) = (unlisted::uploads(stores, base, vouchers)?, refill.is_some());
     if uploads.is_empty() && !has_disks {
@@ -63,7 +64,7 @@ pub fn plan(
     let segments = unlisted::segments(&refill, base, disks);
     refill.add_unlisted(&mut planned, segments.into_iter().chain(uploads).collect());
     refill.plan(&mut planned, &missing(stores.own, base, &refill)?);
-    refill::take_foreign_erasures(stores, disks, &refill, &mut planned)?;
+    refill::take_foreign_erasures(stores, disks, &refill, &mut planned, counts)?;
     Ok((has_disks || !refill.wanted.is_empty()).then(|| {
         *base = planned;
         refill

@@ -1,7 +1,7 @@
 //! Writes a shard's segments again for a new group, from whichever disk or store has each part.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     ops::{ControlFlow, Range},
     path::Path,
@@ -17,7 +17,7 @@ use keys::GroupTime;
 use segments::{FIRST_KEY, Part, Source, Writer};
 use server::{
     reports_in,
-    restore::{Holding, PartToRead, Place, Refill, Salvage, numbers_kept},
+    restore::{EarlierCounts, Holding, PartToRead, Place, Refill, Salvage, numbers_kept},
 };
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -117,6 +117,7 @@ pub(super) fn take_foreign_erasures(
     disks: &[StoppedDisk],
     refill: &Refill,
     base: &mut server::Backup,
+    counts: &mut EarlierCounts,
 ) -> Result<(), Error> {
     let reader = Reader {
         shard: base.shard,
@@ -128,6 +129,7 @@ pub(super) fn take_foreign_erasures(
     };
     refill.take_foreign_erasures(
         base,
+        counts,
         |PartToRead {
              segment,
              positions,
@@ -173,8 +175,7 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Disks that were copied on either side of a flush or a compaction have pieces of different segments, which cannot be
-    /// decoded together. So if a holding does not [open](Self::open), its other parts are made again from the others.
+    /// Tries the costly ways too, if a holding does not [open](Self::open).
     fn open_or_decode(
         &self,
         holding: &Holding,
@@ -190,24 +191,53 @@ impl Reader<'_> {
         else {
             return Ok(None);
         };
-        let of = |piece| PieceId {
+        let id = PieceId {
             segment: segment.id,
-            piece,
+            ..output
         };
-        let mut known = self.find_others(of(output.piece), &parts);
+        let decoded = self.decode_across(id, &parts, &holding.positions)?;
+        let decoded = decoded.or_else(|| self.mend(id, &parts));
+        Ok(decoded.and_then(|it| Part::open(it, self.shard, id).ok()))
+    }
+
+    /// From files that are each damaged somewhere, as running servers would.
+    fn mend(&self, id: PieceId, parts: &[Description; PARTS]) -> Option<Source<'static>> {
+        // Equal copies of a damaged file would outvote the right guess.
+        let mut files = BTreeSet::new();
+        for piece in Pieces::ALL.iter() {
+            let (id, bytes) = (PieceId { piece, ..id }, piece.description(parts).bytes);
+            let folders = self.disks.iter().map(|it| it.folder_of(self.shard));
+            for path in folders.flat_map(|it| segments::files_in(&it, id)) {
+                let found = segments::read_remnant(&path, id, 0, bytes as usize);
+                files.extend(found.map(|it| (piece, it)));
+            }
+        }
+        let files = Vec::from_iter(files.into_iter().map(|it| (it.0, Box::new(it.1) as Source)));
+        let mended = segments::from_remnants(self.shard, id, parts, &files).ok()?;
+        Some(Box::new(mended.read_at(0, mended.bytes() as usize).ok()?))
+    }
+
+    /// Disks that were copied on either side of a flush or a compaction have pieces of different segments, which cannot be
+    /// decoded together. So this makes the segment's other parts again from other holdings.
+    fn decode_across(
+        &self,
+        id: PieceId,
+        parts: &[Description; PARTS],
+        positions: &Range<GroupTime>,
+    ) -> Result<Option<Source<'static>>, Error> {
+        let mut known = self.find_others(id, parts);
         let found = Pieces::from_iter(known.iter().map(|it| it.0));
         if Pieces::PARTS.contains(found) {
             return Ok(None);
         }
-        for piece in (Pieces::PARTS - found - output.piece.into()).iter() {
+        for piece in (Pieces::PARTS - found - id.piece.into()).iter() {
             if known.len() < PARTS {
-                let made = self.make_again(of(piece), &holding.positions, parts[piece.index()])?;
+                let made =
+                    self.make_again(PieceId { piece, ..id }, positions, parts[piece.index()])?;
                 known.extend(made.map(|it| (piece, it)));
             }
         }
-        let id = of(output.piece);
-        let decoded = self.derive(id, &parts, known);
-        Ok(decoded.and_then(|it| Part::open(it, self.shard, id).ok()))
+        Ok(self.derive(id, parts, known))
     }
 
     /// The very bytes of a part, if other holdings have its reports.
@@ -329,8 +359,10 @@ impl Reader<'_> {
                         segment: segment.id,
                         piece,
                     };
-                    let found = segments::source_in(&self.disks[*disk].folder_of(self.shard), id);
-                    offer(found.ok().and_then(|it| what_is_sound(it, segment)));
+                    for file in segments::files_in(&self.disks[*disk].folder_of(self.shard), id) {
+                        let found = segments::source_at(&file, id);
+                        offer(found.ok().and_then(|it| what_is_sound(it, segment)));
+                    }
                 }
                 _ => {}
             }

@@ -107,6 +107,18 @@ fn a_fetch_turns_to_other_holders_and_says_so_when_none_can_help() {
 }
 
 #[test]
+fn a_fetch_does_not_wait_on_a_connection_that_a_power_cut_has_left_silent() {
+    let (network, [mut source, empty]) = group();
+    source.flush(0..3);
+    assert_eq!(empty.fetch(1), Some(3));
+
+    network.power_cuts.fetch_add(1, Ordering::SeqCst);
+    source.restart();
+
+    assert_eq!(empty.fetch(1), Some(3));
+}
+
+#[test]
 fn a_fetch_shows_in_status_and_holds_up_no_flush() {
     let (network, [source, empty]) = group();
     source.flush(0..2);

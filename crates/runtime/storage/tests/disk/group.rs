@@ -49,6 +49,8 @@ pub struct Network {
     pub writes: AtomicU64,
     /// Called with `bytes_delivered` before each read. An error breaks that connection.
     pub on_read: Mutex<Option<OnRead>>,
+    /// Each leaves the connections that were open silent, so that their reads time out.
+    pub power_cuts: AtomicU64,
 }
 
 impl Network {
@@ -80,11 +82,15 @@ impl Network {
 
 type OnRead = Box<dyn FnMut(u64) -> io::Result<()> + Send>;
 
-struct Connection(UnixStream, Arc<Network>);
+/// With the number of power cuts before it was made.
+struct Connection(UnixStream, Arc<Network>, u64);
 
 impl Read for Connection {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self(socket, network) = self;
+        let Self(socket, network, power_cuts) = self;
+        if network.power_cuts.load(Ordering::SeqCst) > *power_cuts {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         if let Some(on_read) = &mut *network.on_read.lock().unwrap() {
             on_read(network.bytes_delivered.load(Ordering::SeqCst))?;
         }
@@ -183,7 +189,8 @@ impl Disk {
             let source = source.ok_or(io::ErrorKind::ConnectionRefused)?;
             let (ours, theirs) = UnixStream::pair()?;
             thread::spawn(move || source.serve(theirs));
-            Ok(Box::new(Connection(ours, network.clone())) as _)
+            let power_cuts = network.power_cuts.load(Ordering::SeqCst);
+            Ok(Box::new(Connection(ours, network.clone(), power_cuts)) as _)
         });
         let (notify, events) = mpsc::channel();
         let (pieces, network, me) = (self.pieces.clone(), self.network.clone(), self.id);

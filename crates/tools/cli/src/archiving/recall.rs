@@ -1,9 +1,9 @@
 //! What only the archive, or the authority's folder, may know once most servers are lost.
 
 use anyhow::{bail, ensure};
-use api::{ArchiveProbe, GroupStatus, ProbeStep, PublicDirectory};
+use api::{ArchiveProbe, GroupStatus, KeyRecord, ProbeStep, PublicDirectory};
 use authority::Paths;
-use directory::{Region, ServerId};
+use directory::{GroupVersion, PrefixClaim, Region, ServerId};
 
 use super::{
     await_leaders,
@@ -57,6 +57,52 @@ pub fn recall_credentials(
             url.escape_debug()
         ))
     })
+}
+
+/// The keys that were revoked or replaced under `claim`'s prefix, if an unsafe recovery has forgotten a site that had it.
+/// That site's vehicles keep their sessions, and the new shard would otherwise take them all. It is `None` if the store
+/// shows no such site.
+pub fn recall_ended_keys(
+    group: &Group,
+    seen: &PublicDirectory,
+    claim: &PrefixClaim,
+) -> anyhow::Result<Option<Vec<KeyRecord>>> {
+    let mut keys = None::<Vec<KeyRecord>>;
+    let region = seen.layout.sites.get(&claim.home).map(|it| &it.region);
+    let store = region.and_then(|it| Some((it, seen.archive.as_ref()?.url_in(it)?)));
+    let Some((region, url)) = store.filter(|_| seen.layout.unsafe_recoveries.count > 0) else {
+        return Ok(keys);
+    };
+    loop {
+        let after = keys.iter().flatten().last().map(|it| it.session);
+        let probe = ArchiveProbe {
+            url: url.clone(),
+            token: 0,
+            step: ProbeStep::RecallKeys {
+                root: claim.prefix.root(),
+                log_number: claim.log_number,
+                after,
+            },
+        };
+        match ask_any(group, &seen.layout, region, &probe) {
+            Ok(page) if page.keys.last().map(|it| it.session) > after => {
+                keys.get_or_insert_default().extend(page.keys)
+            }
+            Ok(page) => return Ok(keys.or((!page.backed_up.is_empty()).then(Vec::new))),
+            // An earlier release's servers cannot be asked.
+            Err(why) if seen.group_version < GroupVersion::V3 => {
+                println!(
+                    "cannot look for a site that an unsafe recovery forgot, so repeat its revocations and new keys: {why}"
+                );
+                return Ok(keys);
+            }
+            Err(why) => bail!(
+                "{} may have the revocations of a site that an unsafe recovery forgot, so no shard can be added until \
+                 it can be read, or the group has left it: {why}",
+                url.escape_debug()
+            ),
+        }
+    }
 }
 
 /// Shards wait for the operator if their store says that it was left. Any other move would go unnoticed.

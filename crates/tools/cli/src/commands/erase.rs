@@ -4,7 +4,7 @@ use anyhow::{anyhow, ensure};
 use api::commands::CommandStatus;
 use api::{Client, Refusal};
 use authority::{Name, Paths};
-use directory::{GroupVersion, ServerId};
+use directory::{Erasure, GroupVersion, ServerId};
 use keys::WallTime;
 use server::mail::State;
 use wire::SessionId;
@@ -201,7 +201,7 @@ impl Erase {
         let name = &self.name;
         self.consent.ask(&format!(
             "This destroys whatever the archive has of the reports of {name} (session {session}), whose site a restore \
-             has lost. It does so now, and waits for that."
+             or an unsafe recovery has lost. It does so now, and waits for that."
         ))?;
         let erase = api::Erase {
             below: 0,
@@ -249,10 +249,11 @@ impl Mail {
         let counts = counts.iter().filter(|(count, _)| *count > 0);
         let words = Vec::from_iter(counts.map(|&(count, what)| text::count(count as u64, what)));
         // Even if the mailbox has none, the disks may have those that it has forgotten.
-        let latest = commands.iter().map(|it| it.changed_ms.0).max().unwrap_or(0);
+        let latest = commands.iter().map(|it| it.changed_ms.0).max();
+        let before = latest.map_or(Erasure::NO_MAIL_ANEW, |it| WallTime(it + 1));
         Ok(Self {
             doomed: (!words.is_empty()).then(|| words.join(" and ")),
-            before: (version >= GroupVersion::V3).then_some(WallTime(latest + 1)),
+            before: (version >= GroupVersion::V3).then_some(before),
             counted: commands,
         })
     }

@@ -55,14 +55,7 @@ pub struct Feed {
 
 impl Feed {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut delivery = self
-            .exec
-            .clone()
-            .map_or_else(Delivery::to_stdout, |line| Ok(Delivery::to_command(line)))?;
-        anyhow::ensure!(
-            self.cursors.is_none() || !matches!(delivery, Delivery::DeletedFile(_)),
-            "the output's file has been deleted, so nothing was read; open it again for each run, with `>> FILE` inside any loop"
-        );
+        let mut delivery = Delivery::of_feed(self.exec.clone(), self.cursors.is_some())?;
         if self.cursors.is_some() && !delivery.can_confirm() {
             eprintln!(
                 "warning: a pipe or a terminal cannot confirm that reports have arrived, so the cursors will not \

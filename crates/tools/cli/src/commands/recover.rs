@@ -56,6 +56,12 @@ pub struct Recover {
     // journal/bug-207-recover-opened-a-group-that-had-gone-back.md.
     #[arg(long, conflicts_with = "archive")]
     forget_archive: bool,
+    /// Drop any server that is added while this runs. This is only for when a thief keeps adding some
+    // It keeps a thief from holding the recovery off. The gain was not measured. Off by default, since it also drops a
+    // server that another operator adds. Turn it on when each run is refused for a server that is not yours. See
+    // journal/bug-1982-recover-drops-a-server-added-meanwhile.md.
+    #[arg(long)]
+    despite_additions: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -82,6 +88,7 @@ impl Recover {
             vouch: self.vouch.clone(),
             abandon: self.abandon.iter().copied().map(ShardId).collect(),
             unblock_names: self.unblock_names,
+            despite_additions: self.despite_additions,
         })
     }
 
@@ -150,6 +157,7 @@ impl Recover {
                 it.stores.extend(self.archive.clone())
             });
         }
+        plan.check_none_was_added(&group)?;
         for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {
             let _begun =
                 answer.with_context(|| format!("server {id} has not recovered; run this again"))?;

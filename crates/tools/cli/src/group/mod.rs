@@ -291,8 +291,12 @@ impl Group {
     ) -> anyhow::Result<T> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
+            let silent_at = Instant::now() + PROBE_TIMEOUT * self.servers.len() as u32;
             match self.try_each(&mut call)? {
                 Ok(answer) => return Ok(answer),
+                // A server that is only busy may miss a probe, and there is no other to turn to.
+                Err(Transient::NobodyAnswers(_))
+                    if (silent_at..deadline).contains(&Instant::now()) => {}
                 Err(Transient::NotNow(_)) if Instant::now() < deadline => {
                     thread::sleep(RETRY_AFTER)
                 }
@@ -355,17 +359,29 @@ impl Group {
     ) -> anyhow::Result<T> {
         let mut said_at = Instant::now();
         loop {
-            match self.try_each(&mut call)? {
-                Ok(answer) => return Ok(answer),
-                Err(setback) if said_at.elapsed() > TIMEOUT => {
-                    // Whatever read these may have gone, which is no reason to stop.
-                    writeln!(io::stderr(), "still trying: {}", self.explain(setback)).ok();
-                    said_at = Instant::now();
-                }
-                Err(_) => thread::sleep(RETRY_AFTER),
+            if let Some(answer) = self.attempt(&mut said_at, &mut call)? {
+                return Ok(answer);
             }
-            self.find_another_server();
         }
+    }
+
+    /// One of the tries of [`Self::insist`], for a caller that has more to do between them.
+    pub fn attempt<T>(
+        &mut self,
+        said_at: &mut Instant,
+        mut call: impl FnMut(&Client) -> Result<T, api::Error>,
+    ) -> anyhow::Result<Option<T>> {
+        match self.try_each(&mut call)? {
+            Ok(answer) => return Ok(Some(answer)),
+            Err(setback) if said_at.elapsed() > TIMEOUT => {
+                // Whatever read these may have gone, which is no reason to stop.
+                writeln!(io::stderr(), "still trying: {}", self.explain(setback)).ok();
+                *said_at = Instant::now();
+            }
+            Err(_) => thread::sleep(RETRY_AFTER),
+        }
+        self.find_another_server();
+        Ok(None)
     }
 
     /// Repeats a command until every log has carried it out, and meanwhile says which have not.

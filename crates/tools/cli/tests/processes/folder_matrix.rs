@@ -586,6 +586,7 @@ fn after_a_recover_that_reached_one_server() {
         let recover = api::Recover {
             mandate: None,
             reinstated: None,
+            surveyed: None,
             secret,
             recovery: authority.sign(recovery),
             layout,

@@ -161,6 +161,35 @@ fn a_batch_is_saved_once_through_any_server_and_only_by_its_vehicles_latest_writ
     assert_mentions(&refusal.to_string(), &["revoked or replaced"]);
 }
 
+/// Bug 2248.
+#[test]
+fn a_part_that_was_saved_is_not_refused_once_its_gateway_has_lost_the_vehicle() {
+    let group = with_gateway(&["van", "bus"]);
+    let depot = group.api_as("credentials/depot.gateway", 1);
+    let one = |writer, part| save(&depot, writer, &[part])[0];
+    for (name, order, refusal) in [
+        ("bus", "revoke bus", Outcome::Revoked),
+        ("van", "enroll van --replace", Outcome::NotGiven),
+    ] {
+        let it = group.api(1).find(name).unwrap().unwrap();
+        assert_saved(one(5, part(it, &[], &["a"])), &["a"]);
+        group.run(order);
+
+        assert_saved(one(5, part(it, &[], &["a"])), &["a"]);
+        assert_eq!(one(6, part(it, &[], &["a"])), refusal);
+        for unsaved in [
+            part(it, &[], &["b"]),
+            part(it, &[], &["a", "b"]),
+            part(it, &["a"], &["a"]),
+            part(it, &["a"], &[]),
+            Part::claim(it),
+        ] {
+            assert_eq!(one(5, unsaved), refusal);
+        }
+        assert_eq!(group.query(name), ["a"]);
+    }
+}
+
 /// The rig gives its processes no `PATH`.
 fn installed(program: &str) -> Option<Command> {
     let path = env::var_os("PATH")?;

@@ -70,8 +70,6 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
         old.run(&format!("archive set {url} --after {days}days"));
     });
     old.run("archive pause");
-    van.report(old.router());
-    old.run("feed --cursors cursors --exec cat");
 
     // It is founded only for its addresses.
     let mut new = Group::new();
@@ -101,6 +99,9 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     let signed = store.read_whole(&note).unwrap();
     store.delete(&note).unwrap();
     println!("{said}");
+    // Not before, since a pause lets a backup that is owed land, and that might count this report.
+    van.report(old.router());
+    old.run("feed --cursors cursors --exec cat");
     old.run(&format!("archive set {url} --after 1s"));
     old.run("retain 1s --yes");
     wait_until("the old group to empty its archive", || {

@@ -169,6 +169,16 @@ fn check_acks(context: &RunContext, history: &History, findings: &mut Findings) 
     // The vehicle's library is part of the product too: it must keep a report until it has the ack.
     let mut urgent = 0;
     for item in history.seen {
+        if let Seen::WelcomedAt(position) = item.what
+            && !history.could_be_at(position, item.at)
+        {
+            let evidence = format!(
+                "a welcome at {} counts {} reports, but they are not those that were sent",
+                context.clock(item.at),
+                position.next
+            );
+            return findings.fail(Check::TrueAcks, history, evidence);
+        }
         urgent += u64::from(matches!(item.what, Seen::UrgentAcked { .. }));
         if let Seen::Acked { reports } | Seen::UrgentAcked { after: reports } = item.what
             && let reports = reports.saturating_add(urgent)

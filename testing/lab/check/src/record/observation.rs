@@ -57,6 +57,8 @@ pub enum Seen {
     UrgentAcked {
         after: u64,
     },
+    /// Its ack came too late, so it took this position from a welcome instead.
+    WelcomedAt(Position),
 }
 
 /// Tells apart the keys that one session has had.

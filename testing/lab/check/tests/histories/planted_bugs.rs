@@ -457,6 +457,30 @@ fn a_vehicle_that_lets_go_of_a_report_without_an_ack_is_caught() {
 }
 
 #[test]
+fn a_welcome_stands_in_for_an_ack_only_if_it_counts_what_was_sent() {
+    let with_welcomes = |extra| {
+        let mut history = History::good();
+        for (_, vehicle, seen) in &mut history.seen {
+            if let Seen::Reply(_, Reply::Ack(ack)) = seen
+                && let Outcome::Saved { position, .. } = ack.outcome
+                && *vehicle == VAN
+            {
+                let next = position.next + extra;
+                *seen = Seen::WelcomedAt(Position { next, ..position });
+            }
+        }
+        history
+    };
+    let verdict = with_welcomes(0).judge();
+    assert!(verdict.passed(), "{verdict}");
+    let verdict = with_welcomes(1).judge();
+    assert!(
+        !verdict.passed() && verdict.to_string().contains("a welcome at"),
+        "{verdict}"
+    );
+}
+
+#[test]
 fn a_query_may_fail_but_the_audit_may_not() {
     let mut history = History::good();
     history.answered_query(5_000, VAN, Asked::From(0), Err("timed out".to_owned()));

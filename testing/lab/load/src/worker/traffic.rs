@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use check::record::{Datagram, Key, Packet, Seen, Time};
 use vehicle::{Event, Sent, Transmit};
-use wire::{MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES};
+use wire::{MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, Outcome};
 
 use super::Worker;
 use crate::{
@@ -244,6 +244,12 @@ impl Worker<'_> {
                 self.tally.handshakes += 1;
             }
             Event::Acked(acked) if !acked.released.is_empty() => {
+                if let Ok(wire::Datagram::Welcome(_)) = wire::Datagram::parse(datagram)
+                    && let Outcome::Saved { position, .. } = acked.outcome
+                {
+                    let seen = Seen::WelcomedAt(position);
+                    self.record.vehicle(now, member.number, &seen);
+                }
                 let reports = member.vehicle.outbox().counters().start;
                 self.record
                     .vehicle(now, member.number, &Seen::Acked { reports });

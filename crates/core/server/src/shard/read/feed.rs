@@ -26,6 +26,8 @@ pub(crate) struct Feed<'a> {
     pub closed_before: GroupTime,
     /// See [`FeedPage::end`].
     pub end: Option<GroupTime>,
+    /// Its prefix has had another log, which a restore or an unsafe recovery has lost.
+    pub was_site_lost: bool,
 }
 
 pub(crate) enum Next {
@@ -285,12 +287,10 @@ impl Feed<'_> {
         (session, heard): (SessionId, GroupTime),
         positions: Range<GroupTime>,
         dates: Range<WallTime>,
-        was_site_lost: bool,
     ) -> Option<Gap> {
         let from = positions.start.max(self.state.ledger.expire_before);
-        let of_the_site = self.state.span_before_the_log().filter(|_| was_site_lost);
-        let spans = self.state.lost_spans().map(|it| it.for_a_session(heard));
-        let spans = spans.chain(of_the_site).filter(|it| {
+        let spans = self.lost_spans().map(|it| it.for_a_session(heard));
+        let spans = spans.filter(|it| {
             it.positions.start.max(from) < it.positions.end.min(positions.end)
                 || self.overruns_into(it, &dates)
         });
@@ -301,6 +301,11 @@ impl Feed<'_> {
             from: dates.start,
             until: dates.end,
         })
+    }
+
+    fn lost_spans(&self) -> impl Iterator<Item = Unknown> {
+        let of_the_site = (self.state.span_before_the_log()).filter(|_| self.was_site_lost);
+        self.state.lost_spans().chain(of_the_site)
     }
 
     /// From the start of the first of `spans` to the end of the last.
@@ -353,7 +358,7 @@ impl Feed<'_> {
             return None;
         }
         let is_met = |it: &Unknown| it.positions.is_empty() && self.overruns_into(it, &dates);
-        let lost = self.dates_of(state.lost_spans().filter(is_met))?;
+        let lost = self.dates_of(self.lost_spans().filter(is_met))?;
         Some(Self::lost_between(lost, Cursor::new(cursor.shard, first)))
     }
 
@@ -463,6 +468,7 @@ mod tests {
                 memtable,
                 closed_before: GroupTime(0),
                 end: None,
+                was_site_lost: false,
             }
             .after(cursor, None, 1)
         };
@@ -485,6 +491,7 @@ mod tests {
             memtable: &Memtable::new(cursor.shard, 1 << 20, None),
             closed_before: state.reports_end(),
             end: Some(state.reports_end()),
+            was_site_lost: false,
         };
         feed.after(cursor, None, 1).map(|next| match next {
             Next::Page(page) => page,
@@ -561,6 +568,7 @@ mod tests {
             memtable: &memtable,
             closed_before: timeline.end,
             end,
+            was_site_lost: false,
         };
 
         assert!(matches!(feed(None).after(cursor, None, 1), Ok(Next::Later)));

@@ -112,7 +112,7 @@ pub(super) enum Step {
 fn outstanding(vehicle: &ListedVehicle) -> Option<ReportKey> {
     let places_back = match (&vehicle.latest, &vehicle.newest) {
         (None, _) => 0,
-        (Some(Ok(latest)), None) if latest.making.overtaken_by > 0 => latest.making.overtaken_by,
+        (Some(Ok(latest)), None) if latest.making.places_back() > 0 => latest.making.places_back(),
         _ => return None,
     };
     let seq = vehicle
@@ -131,8 +131,12 @@ fn settle(vehicle: &mut ListedVehicle, outcome: Result<LatestReport, Missing>) {
 }
 
 /// The earliest that the outstanding report was saved. One that is newer than the latest was saved after that was made.
+/// But if the vehicle is sure of it, the latest's date does not count.
 fn earliest(vehicle: &ListedVehicle, heard_from: GroupTime) -> GroupTime {
     let latest = vehicle.latest.iter().flatten();
+    if latest.clone().any(|it| it.making.is_sure()) {
+        return GroupTime(0);
+    }
     GroupTime(latest.fold(heard_from.0, |heard, it| {
         it.making
             .made_ms(heard)

@@ -103,10 +103,8 @@ impl Reads {
                     let leap = feed.state.calendar.first_dated(since, GroupTime(0));
                     leap..leap
                 });
-                let was_site_lost = cx.directory().signed.prefixes.is_reserved(session.prefix());
                 let heard = index.session(session).unwrap_or_default().heard_from();
-                if let Some(gap) =
-                    feed.unknown_within((session, heard), run.clone(), since..until, was_site_lost)
+                if let Some(gap) = feed.unknown_within((session, heard), run.clone(), since..until)
                 {
                     return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
                 }

@@ -54,7 +54,7 @@ pub(crate) fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacki
         start = records(entries[0]).time.max(GroupTime(start.0 + 1));
         state.unknown.push(Unknown::exactly(state.time..start));
         // Any pending letter may have been offered meanwhile, and only then does its result count.
-        state.change_mail(Change::HoldAll);
+        state.hold_all_mail();
     }
     let (mut applied, mut incomplete_until) = (Vec::new(), None);
     let mut with_new_keys = BTreeSet::new();
@@ -162,7 +162,7 @@ pub(crate) fn count_up_to(
     }
 }
 
-fn sessions_in(checkpoint: &Checkpoint) -> Sessions {
+pub(crate) fn sessions_in(checkpoint: &Checkpoint) -> Sessions {
     let decode = |row| {
         let (id, inherited) = (
             session_snapshot::id_in(row),
@@ -173,7 +173,7 @@ fn sessions_in(checkpoint: &Checkpoint) -> Sessions {
     checkpoint.sessions.rows().map(decode).collect()
 }
 
-fn rows_of(sessions: Sessions) -> impl Iterator<Item = Row> {
+pub(crate) fn rows_of(sessions: Sessions) -> impl Iterator<Item = Row> {
     sessions.into_iter().map(|(id, (session, inherited))| {
         let mut row: Row = [0; _];
         session_snapshot::encode(id, &session, inherited, &mut row);
@@ -216,6 +216,7 @@ fn what_applies<'a>(mut record: Record<'a>, sessions: &Sessions) -> Option<Recor
                 | Command::Retire { .. }
                 | Command::RaiseAlarm(..)
                 | Command::NoteLostParts(_)
+                | Command::NoteNewKey(..)
                 | Command::Workshop(_)
         ),
         Record::Open { .. }

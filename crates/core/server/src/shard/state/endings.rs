@@ -93,7 +93,7 @@ mod tests {
             .outnumbered
             .clone()
             .into_iter()
-            .map(|it| it.session);
+            .map(|it| it.0.session);
         restored.revoke(ended.into_iter().chain(outnumbered));
         let checkpoint = restored.into_checkpoint();
         key_records_at(&checkpoint)

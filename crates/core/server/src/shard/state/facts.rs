@@ -127,7 +127,7 @@ pub fn of_shard(checkpoint: &Checkpoint) -> Vec<Fact> {
         ));
     }
     for id in mail.sessions_from(SessionId(0)) {
-        of_mailbox(id, &mail, &mut facts);
+        facts.extend(of_mailbox(id, &mail));
     }
     facts
 }
@@ -179,7 +179,8 @@ fn of_session(id: SessionId, session: Session, facts: &mut Vec<Fact>) {
     }
 }
 
-fn of_mailbox(id: SessionId, all: &Mailboxes, facts: &mut Vec<Fact>) {
+pub(crate) fn of_mailbox(id: SessionId, all: &Mailboxes) -> Vec<Fact> {
+    let mut facts = Vec::new();
     let Some(Mailbox {
         spent,
         spent_in_v2,
@@ -187,7 +188,7 @@ fn of_mailbox(id: SessionId, all: &Mailboxes, facts: &mut Vec<Fact>) {
         forgotten: _,
     }) = all.of(id)
     else {
-        return;
+        return facts;
     };
     let ended = |command: wire::CommandId, kind: Kind| {
         Fact::new(id, ("ended", command.0), count(true), kind)
@@ -201,6 +202,8 @@ fn of_mailbox(id: SessionId, all: &Mailboxes, facts: &mut Vec<Fact>) {
             progress,
             change: _,
             is_overtaken: _,
+            is_offer_presumed: _,
+            first_fed: _,
         } = letter;
         // A restore takes it that any pending one may have arrived.
         let Progress {
@@ -221,6 +224,7 @@ fn of_mailbox(id: SessionId, all: &Mailboxes, facts: &mut Vec<Fact>) {
             facts.push(ended(batch.heading.id, Kind::Implied));
         }
     }
+    facts
 }
 
 /// `credentials` stand in for the record's own.

@@ -11,12 +11,12 @@ use wire::{Fingerprint, Generation, Position, SessionId};
 
 use super::session::Session;
 
-/// Eight times the sessions of a shard of the full fleet, in at most 3 MB of each checkpoint. One more displaces the oldest.
+/// Eight times the sessions of a shard of the full fleet, in at most 3 MB of each checkpoint. One more displaces the oldest,
+/// but no [marked](Stop::is_marked) one while there is any other.
 const MAX_STOPS: usize = 32_768;
 /// The most that one takes in a checkpoint.
 const STOP_BYTES: u64 = 80;
-/// A gateway makes no handshakes, so these bits of their count mark its generations. A tracker whose count happens to
-/// have them only leaves a stop that nobody reads.
+/// A gateway makes no handshakes, so these bits of their count mark its generations.
 const MARK: u64 = 0xff << 32;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub(crate) struct Stop {
     pub writer: u32,
     /// The number at which the gateway took the vehicle up again. The reports between `at` and this are not its own.
     pub resumed: u64,
+    /// Its generation had the [`MARK`]. If not, it is a tracker's, which nobody reads, or that of a gateway that last
+    /// called release 0.2.0. Nothing in a session tells those apart.
+    pub is_marked: bool,
 }
 
 /// By session, and by what it had for a key.
@@ -50,7 +53,7 @@ impl Stops {
     pub(super) fn add(&mut self, later: &Self) {
         self.0.extend(&later.0);
         while self.0.len() > MAX_STOPS {
-            let oldest = self.0.iter().min_by_key(|(_, it)| it.time);
+            let oldest = self.0.iter().min_by_key(|(_, it)| (it.is_marked, it.time));
             let (&oldest, _) = oldest.expect("there are many");
             self.0.remove(&oldest);
         }
@@ -74,7 +77,7 @@ impl Session {
         Generation(self.generation.get().0 >> 32 << 32 | MARK | u64::from(writer))
     }
 
-    /// Whether a gateway has written, or asked for its position, since it got its key.
+    /// Whether a gateway is known to have written, or asked for its position, since it got its key.
     pub fn has_a_writer(&self) -> bool {
         self.writer() != 0 && self.is_on(self.generation_for(self.writer()))
     }
@@ -88,6 +91,16 @@ mod tests {
 
     #[test]
     fn a_shard_forgets_the_oldest_stop_first() {
+        assert_eq!(first_two_are_kept(|_| true), [false, true]);
+    }
+
+    /// Bug 1766.
+    #[test]
+    fn replaced_trackers_displace_no_gateways_stop() {
+        assert_eq!(first_two_are_kept(|time| time == 0), [true, false]);
+    }
+
+    fn first_two_are_kept(is_marked: fn(u64) -> bool) -> [bool; 2] {
         let key = Fingerprint::of(SessionId(0), PublicKey([1; 32]));
         let (mut stops, session) = (Stops::default(), |time: u64| SessionId(!time));
         for time in 0..=MAX_STOPS as u64 {
@@ -96,11 +109,12 @@ mod tests {
                 time: GroupTime(time),
                 writer: 1,
                 resumed: 0,
+                is_marked: is_marked(time),
             };
             stops.add(&Stops::one(session(time), key, stop));
         }
 
-        let are_kept = [0, 1].map(|time| stops.of(session(time), key).is_some());
-        assert_eq!((stops.0.len(), are_kept), (MAX_STOPS, [false, true]));
+        assert_eq!(stops.0.len(), MAX_STOPS);
+        [0, 1].map(|time| stops.of(session(time), key).is_some())
     }
 }

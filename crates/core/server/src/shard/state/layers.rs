@@ -104,7 +104,7 @@ impl SessionSnapshot {
         Self::of(Layer::new(rows, lines.into()))
     }
 
-    pub(super) fn from_rows(rows: impl Iterator<Item = Row>, names: Names) -> Self {
+    pub(crate) fn from_rows(rows: impl Iterator<Item = Row>, names: Names) -> Self {
         Self::new(Vec::from_iter(rows).into_flattened().into(), names)
     }
 
@@ -147,7 +147,7 @@ impl SessionSnapshot {
         }
     }
 
-    pub(super) fn name(&self, id: SessionId) -> Option<&str> {
+    pub(crate) fn name(&self, id: SessionId) -> Option<&str> {
         let line = (self.base.names.get(id)).or_else(|| self.changed.names.get(id))?;
         Some(names_encoding::parse(line).0)
     }
@@ -163,7 +163,7 @@ impl SessionSnapshot {
     }
 
     /// In order of id.
-    pub(super) fn names(&self) -> impl Iterator<Item = (SessionId, &str)> {
+    pub(crate) fn names(&self) -> impl Iterator<Item = (SessionId, &str)> {
         self.lines()
             .map(|(id, line)| (id, names_encoding::parse(line).0))
     }

@@ -3,13 +3,14 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use directory::{Child, GroupVersion, ManifestChange, REPLICAS, ServerId, since_v2};
+use directory::{Child, GRANT_BITS, GroupVersion, ManifestChange, REPLICAS, ServerId, since_v2};
 use keys::{GroupTime, SeriesRank};
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
     lost_parts::LostParts,
+    new_keys::NewKeys,
     retirement::Retirement,
     stage::Handover,
     workshops::{WorkshopChange, Workshops},
@@ -25,9 +26,6 @@ const MAX_REKEYS_A_PERIOD: u8 = 200;
 
 /// Each is repeated until it is done, so this many operators can wait for one at once.
 const COMPACTIONS_REMEMBERED: usize = 16;
-
-/// A grant's number is a count of unsafe recoveries and then this many bits: 16 million starts of a server.
-const GRANT_BITS: u32 = 24;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -79,6 +77,8 @@ pub(crate) struct Ledger {
     /// The time of the entry that last added to those. A leader's ledger does not keep it up.
     #[serde(with = "directory::since_v3")]
     pub lost_parts_noted_at: GroupTime,
+    #[serde(with = "directory::since_v3")]
+    pub new_keys: Arc<NewKeys>,
 }
 
 /// The copy of the disks that a log went on from. A rehearsal that is restored again is still on the same one.
@@ -201,6 +201,11 @@ pub(crate) enum Command {
     ),
     /// Adds to [`Ledger::lost_parts`].
     NoteLostParts(#[serde(serialize_with = "directory::since_v3::variant")] LostParts),
+    /// Adds to [`Ledger::new_keys`]. A key that is only repeated from a backup is not new.
+    NoteNewKey(
+        #[serde(serialize_with = "directory::since_v3::variant")] SessionId,
+        GroupTime,
+    ),
 }
 
 impl Ledger {
@@ -230,6 +235,7 @@ impl Ledger {
             version: _,
             lost_parts: _,
             lost_parts_noted_at: _,
+            new_keys: _,
         } = self;
         workshops
     }
@@ -277,6 +283,13 @@ impl Ledger {
     pub fn imported_from(&self, close_id: u64) -> u32 {
         let imported = self.imported.filter(|(id, _)| *id == close_id);
         imported.map_or(0, |(_, sessions)| sessions)
+    }
+
+    /// Whether its first entry and its rekeys explain every step of its keys. A blackout that nobody measured takes one more.
+    pub fn has_only_rekeyed(&self) -> bool {
+        self.series.is_none()
+            && self.rekeys.len() < REKEYS_REMEMBERED
+            && usize::from(self.step) == usize::from(MAX_STEPS_PER_TICKET + 1) + self.rekeys.len()
     }
 
     pub fn may_rekey_in(&self, period: u32) -> bool {
@@ -336,7 +349,9 @@ impl Ledger {
             Command::Open(ref handover) => {
                 self.inherit(&handover.ledger);
                 self.workshops = handover.ledger.workshops.for_child(handover.bucket).into();
+                self.new_keys = handover.ledger.new_keys.within(handover.bucket).into();
             }
+            Command::NoteNewKey(session, at) => Arc::make_mut(&mut self.new_keys).note(session, at),
             Command::Workshop(ref change) => Arc::make_mut(&mut self.workshops).apply(change),
             Command::EndTickets {
                 series,

@@ -9,10 +9,13 @@ mod after_a_gap;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Bucket, since_v3};
+use directory::{Bucket, GroupVersion, since_v3};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use types::mail::{Heading, MAX_LIFE, Progress, Sender, Sending, State, Status, Totals};
+use types::mail::{
+    CHANGE_BITS, Heading, MAX_LIFE, Progress, Sender, Sending, State, Status, Totals,
+    last_change_before,
+};
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, RootPublic, SessionId};
 
 use super::{
@@ -27,11 +30,10 @@ const LETTER_BYTES: u64 = 36;
 const BATCH_BYTES: u64 = 100;
 /// A pending letter counts for its longest result, which takes the place of its signature. So none is ever refused.
 pub const PENDING_LETTER_BYTES: u64 = LETTER_BYTES + MAX_RESULT_BYTES as u64;
+/// A first number takes 9 bytes that are not counted. This keeps them to 4 MiB, which a checkpoint has to spare.
+const MAX_BYTES_TO_NOTE_NUMBERS: u64 = 16 << 20;
 /// A page of a split stops after the session that takes its mail beyond this.
 const PAGE_BYTES: u64 = 128 << 10;
-/// A change's number is its group time and then this many bits. So a child's follow its parent's, as do a restored
-/// shard's those of the history that was lost, and a cursor needs nothing else.
-const CHANGE_BITS: u32 = 20;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Part")]
@@ -100,6 +102,12 @@ pub(crate) struct Letter {
     /// It is a setting that was replaced by one which the mailbox had taken before it.
     #[serde(with = "since_v3")]
     pub is_overtaken: bool,
+    /// Only a lost history can have offered it, and that may have had another command under its id.
+    #[serde(with = "since_v3")]
+    pub is_offer_presumed: bool,
+    /// The number under which the feed first gave its result, if a loss has renumbered it since.
+    #[serde(with = "since_v3")]
+    pub first_fed: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -133,12 +141,15 @@ pub(crate) enum Change {
         Spent,
     ),
     Mark(#[serde(serialize_with = "since_v3::variant")] Marks),
-    /// This sender's feed lacks the result of that change. `None` stands for one that has only now come.
+    /// This sender's feed lacks the result of that change, which it first gave under the second number. `None` stands
+    /// for one that has only now come.
     MissResult(
         #[serde(serialize_with = "since_v3::variant")] String,
-        Option<u64>,
+        Option<(u64, u64)>,
     ),
     Stops(#[serde(serialize_with = "since_v3::variant")] Stops),
+    /// Comes before [`Self::HoldAll`], so that a reader which has had a result does not miss it under its new number.
+    NoteFirstNumbers(#[serde(serialize_with = "since_v3::variant")] ()),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -153,8 +164,10 @@ pub(crate) enum Step {
     Release,
     EraseResult,
     Forget,
-    /// Replaces a setting as it arrives.
+    /// Replaces a setting as it arrives, or abandons it if a lost history may have offered it.
     Overtake(#[serde(serialize_with = "since_v3::variant")] ()),
+    /// Says that the offer which the letter now shows is only presumed.
+    Presume(#[serde(serialize_with = "since_v3::variant")] ()),
 }
 
 /// A letter that has just changed, for the leader's feed and counters.
@@ -185,12 +198,15 @@ impl Letter {
             signature,
             progress: it,
             is_overtaken,
+            is_offer_presumed,
             ..
         } = &mut next;
         match (step, it.state) {
             (Step::Offer, State::Queued) => {
-                (it.state, it.may_have_arrived) = (State::Offered, true)
+                (it.state, it.may_have_arrived) = (State::Offered, true);
+                *is_offer_presumed = false;
             }
+            (Step::Presume(()), _) if it.may_have_arrived => *is_offer_presumed = true,
             (Step::Receipt(handled, result), state)
                 if it.may_have_arrived && (state.is_pending() || state == State::Abandoned) =>
             {
@@ -218,6 +234,9 @@ impl Letter {
             (Step::Overtake(()), State::Queued) if !it.may_have_arrived => {
                 (it.state, *signature, *is_overtaken) = (State::Replaced, None, true)
             }
+            (Step::Overtake(()), State::Held) => {
+                (it.state, *signature, *is_overtaken) = (State::Abandoned, None, true)
+            }
             (Step::Release, State::Held) => it.state = State::Queued,
             (Step::EraseResult, _) => it.result = None,
             _ => {}
@@ -244,6 +263,12 @@ impl Mailbox {
             || (self.spent_in_v2.iter()).any(|it| it.0 == heading.id && date < it.1)
     }
 
+    /// For an id that no letter has. It is true too if the mailbox can no longer tell.
+    pub fn may_have_offered(&self, id: CommandId, date: WallTime) -> bool {
+        self.spent.may_have_arrived(id, date)
+            || date < self.spent.unlisted_until.unwrap_or(self.forgotten.1)
+    }
+
     fn forget(&mut self, place: usize, heading: &Heading, date: WallTime) -> Letter {
         let (issued, expires) = self.forgotten;
         self.forgotten = (issued.max(heading.issued), expires.max(heading.expires));
@@ -257,6 +282,7 @@ impl Mailbox {
     }
 
     fn spend(&mut self, spent: Spent, date: WallTime) {
+        self.spent.unlisted_until.get_or_insert(self.forgotten.1);
         self.forgotten.1 = self.forgotten.1.max(spent.until);
         if !matches!(spent.fate, Fate::BarredBy(_)) {
             self.spent_in_v2.retain(|it| it.0 != spent.id);
@@ -334,6 +360,10 @@ impl Mailboxes {
         self.last_change > 0
     }
 
+    pub fn last_change(&self) -> u64 {
+        self.last_change
+    }
+
     pub fn sessions_from(&self, first: SessionId) -> impl Iterator<Item = SessionId> {
         self.mailboxes.range(first..).map(|(session, _)| *session)
     }
@@ -346,7 +376,7 @@ impl Mailboxes {
     }
 
     pub fn apply(&mut self, dated: &Dated, mut tell: impl FnMut(Changed)) {
-        let earliest = dated.time.0.saturating_mul(1 << CHANGE_BITS);
+        let earliest = last_change_before(dated.time);
         if !matches!(dated.change, Change::Stops(_)) {
             self.last_change = self.last_change.max(earliest);
         }
@@ -394,10 +424,20 @@ impl Mailboxes {
             }
             Change::MissResult(ref sender, result) => {
                 let at = self.next_change();
-                let result = result.unwrap_or(at);
-                self.marks
-                    .add(&Marks::of_a_result(sender, Forgetting { at, result }));
+                let (result, first) = result.unwrap_or((at, at));
+                self.marks.add(&Marks::of_a_result(
+                    sender,
+                    Forgetting { at, result, first },
+                ));
             }
+            Change::NoteFirstNumbers(()) if self.totals.bytes <= MAX_BYTES_TO_NOTE_NUMBERS => {
+                let letters =
+                    (self.mailboxes.values_mut()).flat_map(|it| &mut Arc::make_mut(it).letters);
+                for letter in letters.filter(|it| it.progress.result.is_some()) {
+                    letter.first_fed.get_or_insert(letter.change);
+                }
+            }
+            Change::NoteFirstNumbers(()) => {}
         }
     }
 
@@ -444,6 +484,8 @@ impl Mailboxes {
                     result: None,
                 },
                 is_overtaken: false,
+                is_offer_presumed: false,
+                first_fed: None,
             };
             tell(Changed {
                 number: letter.change,
@@ -604,6 +646,18 @@ impl Mailboxes {
         (part, &sessions[..count])
     }
 
+    /// With the mailboxes that `other` has for `sessions`. Gateways' stops go with the reports, so ours stay.
+    #[must_use]
+    pub fn with_those_of(&self, other: &Self, sessions: &[SessionId]) -> Self {
+        let (mut theirs, mut ours) = (other.part_with_marks(), self.part_with_marks());
+        (sessions.iter()).for_each(|it| _ = other.copy_to(&mut theirs, *it));
+        (self.sessions_from(SessionId(0))).for_each(|it| _ = self.copy_to(&mut ours, it));
+        (theirs.stops, ours.last_change) = (self.stops.clone(), self.last_change);
+        let mut both = Self::from(theirs);
+        both.import(&ours);
+        both
+    }
+
     pub fn within(&self, bucket: Bucket) -> Self {
         let mut part = self.part_with_marks();
         let sessions = self.sessions_from(SessionId(0));
@@ -618,12 +672,67 @@ impl Part {
     }
 }
 
+impl Change {
+    /// What a log does to its mailboxes once it has lost entries.
+    pub fn after_a_loss(version: GroupVersion) -> impl Iterator<Item = Self> {
+        let note = (version >= GroupVersion::V3).then_some(Self::NoteFirstNumbers(()));
+        note.into_iter().chain([Self::HoldAll])
+    }
+}
+
 impl super::State {
+    pub fn hold_all_mail(&mut self) {
+        Change::after_a_loss(self.ledger.version).for_each(|it| self.change_mail(it));
+    }
+
     /// For a state that is being restored, and so has no log to put the change in.
     pub fn change_mail(&mut self, change: Change) {
         if !self.mail.is_empty() {
             let (time, date) = (self.time, self.calendar.date_of(self.time));
             Arc::make_mut(&mut self.mail).apply(&Dated { time, date, change }, |_| {});
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only by that number can the feed tell that a reader has had the result, once it is forgotten.
+    fn assert_that_a_result_keeps_its_first_number_at_a_loss(pending_letters: u64) {
+        let (time, date, van) = (GroupTime(1), WallTime(1), SessionId(0));
+        let mut boxes = Mailboxes::default();
+        let apply = |to: &mut Mailboxes, change| to.apply(&Dated { time, date, change }, |_| {});
+        let letter = |boxes: &Mailboxes| boxes.of(van).unwrap().letters[0].clone();
+        let signed = |nth| (SessionId(nth), CommandSignature([0; _]));
+        let sending = Sending {
+            heading: Batch::heading_without_a_sender(CommandId::default(), date),
+            payload: Bytes::new(),
+            vehicles: (0..=pending_letters).map(signed).collect(),
+        };
+        apply(&mut boxes, Change::Accept(sending));
+        let batch = letter(&boxes).batch;
+        for step in [Step::Offer, Step::Receipt(Handled::Done, "ok".into())] {
+            apply(&mut boxes, Change::Step(van, batch, step));
+        }
+        let before = letter(&boxes);
+        assert!(before.progress.result.is_some());
+
+        Change::after_a_loss(GroupVersion::V3).for_each(|it| apply(&mut boxes, it));
+
+        let after = letter(&boxes);
+        assert!(after.change > before.change);
+        assert_eq!(after.first_fed, Some(before.change), "it passes for unread");
+    }
+
+    #[test]
+    fn a_result_keeps_its_first_number_at_a_loss() {
+        assert_that_a_result_keeps_its_first_number_at_a_loss(60_000);
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for unread")]
+    fn known_issue_2202_so_it_does_in_a_shard_that_is_over_half_full() {
+        assert_that_a_result_keeps_its_first_number_at_a_loss(70_000);
     }
 }

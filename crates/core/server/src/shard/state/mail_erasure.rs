@@ -8,7 +8,7 @@ use wire::SessionId;
 use super::mail::{Change, Letter, Mailboxes, Step};
 
 /// Dates can go back, so a date alone would take in letters from after the erasure.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct MailBound {
     pub before: WallTime,
     /// When the erasure first came.
@@ -53,6 +53,11 @@ impl super::State {
     /// For a state that is being restored. If it is from before the erasure, the lost entries may have held any pending
     /// letter, so those go too.
     pub fn erase_mail(&mut self, session: SessionId, bound: MailBound) {
+        self.erase_mail_except(session, bound, &[]);
+    }
+
+    /// Likewise, but it leaves the letters of the `spared` batches.
+    pub fn erase_mail_except(&mut self, session: SessionId, bound: MailBound, spared: &[u64]) {
         let is_earlier = bound.includes(self.calendar.date_of(self.time), self.time);
         let is_meant = |it: &&Letter| {
             let is_held = it.progress.state == State::Held;
@@ -61,13 +66,22 @@ impl super::State {
         };
         let letters = self.mail.letters(session).map(|it| it.0);
         for batch in Vec::from_iter(letters.filter(is_meant).map(|it| it.batch)) {
-            let may_have_arrived = true;
-            for step in [Step::Hold { may_have_arrived }, Step::End(State::Cancelled)] {
-                self.change_mail(Change::Step(session, batch, step));
+            if !spared.contains(&batch) {
+                self.abandon_letter(session, batch);
             }
         }
         for change in self.mail.erasure_of(session, bound) {
-            self.change_mail(change);
+            if !matches!(change, Change::Step(_, batch, _) if spared.contains(&batch)) {
+                self.change_mail(change);
+            }
+        }
+    }
+
+    /// Likewise. It leaves a letter that is not pending as it is.
+    pub fn abandon_letter(&mut self, session: SessionId, batch: u64) {
+        let may_have_arrived = true;
+        for step in [Step::Hold { may_have_arrived }, Step::End(State::Cancelled)] {
+            self.change_mail(Change::Step(session, batch, step));
         }
     }
 }

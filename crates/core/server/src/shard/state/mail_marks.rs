@@ -33,6 +33,8 @@ pub(crate) struct Forgetting {
     pub at: u64,
     /// The result's place in the feed.
     pub result: u64,
+    /// Its place before any loss renumbered it, or the latest such place among the results that it stands for.
+    pub first: u64,
 }
 
 impl Marks {
@@ -80,11 +82,13 @@ impl Marks {
             let mut all = std::mem::take(ours);
             all.extend(theirs);
             all.sort_unstable();
-            for next in all {
-                ours.truncate(ours.partition_point(|it| it.result > next.result));
+            for mut next in all {
+                let covered = ours.drain(ours.partition_point(|it| it.result > next.result)..);
+                next.first = covered.fold(next.first, |first, it| first.max(it.first));
                 ours.push(next);
                 if ours.len() > MAX_FORGETTINGS {
-                    ours[0].at = ours.remove(1).at;
+                    let second = ours.remove(1);
+                    (ours[0].at, ours[0].first) = (second.at, ours[0].first.max(second.first));
                 }
             }
         }
@@ -111,7 +115,11 @@ mod tests {
         let mut marks = Marks::default();
         for at in 1000..1200 {
             let result = 1200 - at;
-            marks.add(&Marks::of_a_result("dispatch", Forgetting { at, result }));
+            let first = result;
+            marks.add(&Marks::of_a_result(
+                "dispatch",
+                Forgetting { at, result, first },
+            ));
         }
 
         assert_eq!(marks.results_after(0, None).count(), MAX_FORGETTINGS);

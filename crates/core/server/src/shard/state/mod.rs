@@ -28,6 +28,7 @@ pub mod mail_marks;
 pub mod memtable;
 mod merge;
 mod names_encoding;
+mod new_keys;
 mod numbering;
 pub mod restore;
 pub mod retirement;
@@ -207,6 +208,7 @@ impl State {
                 Command::LoseDates(ref dates) => self.lose_dates(dates.clone()),
                 // Earlier releases called a purge finished without looking everywhere in the store.
                 Command::Upgrade(version) if self.ledger.version < V3 && version >= V3 => {
+                    self.note_measured_blackouts();
                     Arc::make_mut(&mut self.manifest).purge_the_store_again()
                 }
                 Command::NoteLostParts(_) => self.ledger.lost_parts_noted_at = self.time,

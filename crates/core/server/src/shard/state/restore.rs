@@ -24,7 +24,6 @@ use super::{
     endings::{Owed, Witness},
     entry::{Draft, Record, Records},
     foreign_erasure::{ForeignErasure, Reach},
-    mail::Change,
     mail_erasure::MailBound,
     session::spoilt,
     session_snapshot,
@@ -68,7 +67,7 @@ pub(crate) struct Restored {
     /// These are yet to be [taken](Self::erase_as), since only its reports can tell how far each goes.
     pub foreign_erasures: Vec<ForeignErasure>,
     /// As in [`Refill::outnumbered`](crate::restore::Refill::outnumbered).
-    pub outnumbered: Vec<KeyRecord>,
+    pub outnumbered: Vec<(KeyRecord, GroupTime)>,
     /// For a child that is made from a closed parent: a position that is no later than the split.
     split_at: Option<GroupTime>,
 }
@@ -212,11 +211,8 @@ impl Restored {
 
     /// `below` is in its own numbers.
     pub fn erase_as(&mut self, foreign: &ForeignErasure, below: u64) {
-        let session = foreign.erasure.session;
-        self.erase_only_reports(session, below);
-        for bound in foreign.mail() {
-            self.state.erase_mail(session, bound);
-        }
+        self.erase_only_reports(foreign.erasure.session, below);
+        foreign.erase_mail(&mut self.state);
     }
 
     pub fn erase_only_reports(&mut self, session: SessionId, below: u64) {
@@ -277,8 +273,10 @@ impl Restored {
                 forked_at,
                 witness == Witness::Fork,
             );
-            (self.foreign_erasures)
-                .extend(all.iter().filter(|it| stage.has_had(it.erasure.session)));
+            (self.foreign_erasures).extend(
+                all.into_iter()
+                    .filter(|it| stage.has_had(it.erasure.session)),
+            );
         } else {
             let erasures = other.manifest.erasures.all().iter();
             self.erase(
@@ -317,7 +315,8 @@ impl Restored {
                 .map_or(0, |it| it.generation.key_replacements());
             match owed.revocation {
                 true if witness == Witness::Lost && theirs.key_serial > given => {
-                    self.outnumbered.push(theirs)
+                    let at = other.ledger.new_keys.last_of(session);
+                    self.outnumbered.push((theirs, at.unwrap_or(other.time)))
                 }
                 true => ended.push(session),
                 false => {}
@@ -414,8 +413,8 @@ impl Restored {
 
     /// Any of them may have been a return to snapshots, which nothing records.
     pub fn doubt_every_blackout(&mut self) {
-        let blackouts = self.state.calendar.unmeasured_blackouts();
-        let spans = Vec::from_iter(blackouts.map(|it| self.state.span_of_dates(it.clone())));
+        let blackouts = self.state.unmeasured_blackouts().into_iter();
+        let spans = Vec::from_iter(blackouts.map(|it| self.state.span_of_dates(it)));
         self.state.unknown.extend(spans);
     }
 
@@ -624,7 +623,7 @@ impl Restored {
             term: last.term + 1,
             index: last.index + 1,
         };
-        state.change_mail(Change::HoldAll);
+        state.hold_all_mail();
         // A backup counts the reports that were still in the memtable, and those are in no segment.
         if state.timeline.end > state.timeline.last_flush_end() {
             state.flush(at);
@@ -714,7 +713,7 @@ pub(crate) fn begin_again(
         Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
     }
     state.ledger.configuration = None;
-    state.change_mail(Change::HoldAll);
+    state.hold_all_mail();
     if !given_up.trusts_earlier_backups {
         // The store is read once more, for what an unsafe recovery repeats.
         state.ledger.backed_up_since = directory.cure();

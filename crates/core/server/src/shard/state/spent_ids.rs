@@ -20,6 +20,8 @@ pub(crate) struct SpentIds {
     ids: Vec<Spent>,
     /// For each fate, the latest `until` among the ids that were pushed out before it.
     pushed_out: BTreeMap<Fate, WallTime>,
+    /// The latest expiry among the letters that group version 2 forgot, which left no fate. The first id sets it.
+    pub unlisted_until: Option<WallTime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ pub(crate) enum Stage {
         /// `None` for a root.
         parent: Option<ShardId>,
     },
-    /// Its sessions never change again. Its ledger goes on, for the sake of its history and a root's nonces.
+    /// Its sessions never change again. Its ledger goes on, for the sake of its history and its nonces.
     Closed {
         bucket: Bucket,
         parent: Option<ShardId>,

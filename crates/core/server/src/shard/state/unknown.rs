@@ -113,6 +113,35 @@ impl State {
         (stored.chain(blackouts).chain(last)).chain(self.spans_before_recoveries())
     }
 
+    /// Those in which, for all that is known, no server ran.
+    pub fn unmeasured_blackouts(&self) -> Vec<Range<GroupTime>> {
+        let blackouts = self.calendar.unmeasured_blackouts().cloned();
+        Vec::from_iter(blackouts.filter(|_| !self.has_always_run()))
+    }
+
+    /// The last of those in which this group's disks may have gone back. A restore's own, and earlier ones, were another group's.
+    pub fn last_possible_fork(&self) -> Option<Range<GroupTime>> {
+        let restores = self.unknown.iter().filter(|it| it.is_dated_by_a_restore());
+        let restored_at = restores.map(|it| it.positions.end).max();
+        (self.unmeasured_blackouts().pop()).filter(|it| Some(it.start) > restored_at)
+    }
+
+    /// Before group version 3 only the count of key steps shows that, and the first real blackout would hide it.
+    pub(super) fn note_measured_blackouts(&mut self) {
+        if self.has_always_run() {
+            for end in Vec::from_iter(self.calendar.unmeasured_blackouts().map(|it| it.end)) {
+                self.calendar.note_as_measured(end);
+            }
+        }
+    }
+
+    /// A restored group keeps the calendar, but counts its steps afresh.
+    fn has_always_run(&self) -> bool {
+        self.ledger.has_only_rekeyed()
+            && self.unknown.is_empty()
+            && self.manifest.inherited_flushes == 0
+    }
+
     /// When the log, or an ancestor's, last went on after a loss.
     pub fn last_loss(&self) -> Option<GroupTime> {
         let end = self.lost_spans().map(|it| it.positions.end).max()?;
@@ -195,7 +224,7 @@ impl State {
         had_begun.then(|| self.span_of_dates(last.start..last.end.max(at)))
     }
 
-    /// For a site that a restore has lost, and that has been added again: all the time before its new log began.
+    /// For a site that was lost, and has been added again: all the time before its new log began.
     pub fn span_before_the_log(&self) -> Option<Unknown> {
         Some(self.span_of_dates(self.calendar.blackouts().first()?.clone()))
     }
@@ -345,6 +374,74 @@ mod tests {
 
         let doubtful = Vec::from_iter(state.calendar.unmeasured_blackouts());
         assert_eq!(doubtful, [&(GroupTime(20)..GroupTime(30))]);
+    }
+
+    /// Its first leader begins an era of its own, and then joins the group's.
+    fn founded_by_an_earlier_release() -> State {
+        let mut state = State::new(ShardId(0));
+        let first = Command::EndTickets {
+            series: None,
+            rollovers: Default::default(),
+            era: Era(1),
+        };
+        apply(&mut state, 10, 10, [first]);
+        apply(&mut state, 20, 20, [Command::EnterEra(Era(2))]);
+        apply(&mut state, 30, 30, [Command::Rekey { id: 1, period: 0 }]);
+        state
+    }
+
+    fn end_a_blackout(state: &mut State) {
+        let (era, retirement) = (Era(3), None);
+        apply(state, 50, 50, [Command::Retire { era, retirement }]);
+    }
+
+    /// Bug 1720.
+    #[test]
+    fn an_earlier_releases_founding_is_no_blackout() {
+        let mut state = founded_by_an_earlier_release();
+        assert_eq!(state.unmeasured_blackouts(), []);
+
+        apply(&mut state, 40, 40, [Command::Upgrade(GroupVersion::V3)]);
+        end_a_blackout(&mut state);
+        assert_eq!(state.unmeasured_blackouts(), [GroupTime(40)..GroupTime(50)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the founding is doubted")]
+    fn known_issue_1720_the_founding_is_told_from_a_blackout_before_the_upgrade() {
+        let mut state = founded_by_an_earlier_release();
+        end_a_blackout(&mut state);
+
+        let doubted = state.unmeasured_blackouts();
+        assert!(doubted.contains(&(GroupTime(30)..GroupTime(50))));
+        assert_eq!(doubted.len(), 1, "the founding is doubted");
+    }
+
+    /// Bug 2271. The backup ends at 100, and the restored group's servers start at 200.
+    #[test]
+    fn the_disks_may_have_gone_back_only_in_a_blackout_since_the_last_restore() {
+        let mut state = State::new(ShardId(0));
+        state.ledger.version = GroupVersion::V3;
+        let resume_at = |state: &mut State, time, era| {
+            let (era, retirement) = (Era(era), None);
+            apply(state, time, time, [Command::Retire { era, retirement }]);
+        };
+        resume_at(&mut state, 10, 1);
+        resume_at(&mut state, 50, 2);
+        let before = GroupTime(10)..GroupTime(50);
+        assert_eq!(state.last_possible_fork(), Some(before));
+
+        state.time = GroupTime(150);
+        let lost = GroupTime(100)..state.time;
+        state.unknown.push(Unknown::at_least(lost, WallTime(150)));
+        resume_at(&mut state, 200, 3);
+        let restores = GroupTime(150)..GroupTime(200);
+        assert_eq!(state.unmeasured_blackouts().pop(), Some(restores));
+        assert_eq!(state.last_possible_fork(), None);
+
+        resume_at(&mut state, 300, 4);
+        let since = GroupTime(200)..GroupTime(300);
+        assert_eq!(state.last_possible_fork(), Some(since));
     }
 
     #[test]

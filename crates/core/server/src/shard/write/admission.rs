@@ -67,7 +67,8 @@ impl Headroom {
         };
         let budget = unwritten.bytes_a_flush.saturating_mul(FLUSHES_FOR_BULK);
         let used = (unwritten.bytes as f32 / budget as f32).min(2.0);
-        let for_bulk = if used < 1.5 {
+        // Other shards' flushes may never end. One that has none waiting adds only one before it is refused too.
+        let for_bulk = if used < 1.5 || unwritten.of_shard == 0 {
             MAX_UNCOMMITTED_BYTES / 2
         } else {
             0

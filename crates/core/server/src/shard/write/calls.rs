@@ -110,7 +110,7 @@ impl Leader {
         let owed = Owed::by(&self.session(id, view), record, Witness::Backup);
         if let Some(key) = record.public_key {
             for _ in 0..owed.keys {
-                self.give_key(id, key, view);
+                self.repeat_key(id, key, view);
             }
             if let Some(name) = &record.name {
                 self.register(&[(id, key, name.clone())], true, view).ok();
@@ -150,6 +150,13 @@ impl Leader {
         public_key: Fingerprint,
         view: &LeaderView<'_>,
     ) {
+        if self.ledger.version >= GroupVersion::V3 {
+            self.command(Command::NoteNewKey(id, view.time), view);
+        }
+        self.repeat_key(id, public_key, view);
+    }
+
+    fn repeat_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
         let mut session = self.session(id, view);
         self.meter.forgive(id);
         self.note_where_its_gateway_stops(id, &session, view);
@@ -211,7 +218,12 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> bool {
-        let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
+        let may_have_lost_descendants = self.ledger.version >= GroupVersion::V3
+            && self.stage.parent().is_none()
+            && self.stage.children().is_some()
+            && cx.layout().unsafe_recoveries.count > 0;
+        let last_cut = (view.state.manifest.cuts.last().map(|it| it.at))
+            .or(may_have_lost_descendants.then_some(Asked::WITHOUT_A_CUT));
         let saved = self.session(session, view).position.next;
         let asked = match scope {
             ErasureScope::Repeated(asked) => asked,
@@ -227,7 +239,11 @@ impl Leader {
         let below = below.min(saved);
         let is_new = view.state.manifest.would_erase(session, below, &asked);
         let mail_before =
-            self.erase_mail_as_asked(session, (asked.below, mail_before), is_new, view, cx);
+            self.erase_mail_as_asked(session, (asked.below, mail_before), scope, is_new, view, cx);
+        // It may add nothing to the root's own history, and yet their folders need a purge.
+        let needs_a_purge = asked.all_before == Asked::WITHOUT_A_CUT
+            && !(view.state.manifest.erasures.of(session)).any(|it| it.asked.includes(&asked));
+        let mail_before = mail_before.max(self.mail_to_purge(None, needs_a_purge));
         if is_new || mail_before > WallTime(0) {
             self.command(
                 Command::Erase {

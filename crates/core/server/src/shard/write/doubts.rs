@@ -52,6 +52,14 @@ impl Leader {
             && self.doubts.get(&id) != Some(&Progress::Settled)
     }
 
+    #[inline]
+    pub(super) fn must_await_parent(&self, id: SessionId, view: &LeaderView<'_>) -> bool {
+        view.awaits_parent && {
+            let next = self.session(id, view).position.next;
+            next > 0 && next == view.index.inherited(id, view.memtable)
+        }
+    }
+
     /// A vehicle may erase by a welcome's position too.
     pub(super) fn position_to_welcome(
         &mut self,

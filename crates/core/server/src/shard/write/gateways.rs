@@ -70,6 +70,10 @@ impl Leader {
         if may_wait || !view.headroom.fits(class, self.draft.bytes()) {
             let wait = self.admission.waitlist.join(id, view.now);
             return PartOutcome::TryAgain(wait.as_millis() as u32);
+        } else if let Some(end) =
+            self.saved_before_it_was_barred(writer, part, &session, stop, view)
+        {
+            return PartOutcome::Saved(end, 0);
         } else if { session.public_key } != Some(part.key) {
             return PartOutcome::NotGiven;
         } else if session.revoked || view.is_given_up {
@@ -83,7 +87,9 @@ impl Leader {
         {
             // This gateway is not known to have written, so those reports may be a tracker's that only look alike.
             return PartOutcome::Conflict(session.position);
-        } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id) {
+        } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id)
+            || self.must_await_parent(id, view)
+        {
             return PartOutcome::NOT_NOW;
         }
         // None of the reports that a gateway finds at its first call is its own, whatever it has sent that never came.
@@ -94,10 +100,11 @@ impl Leader {
                 time: session.heard_from(),
                 writer: 0,
                 resumed: 0,
+                is_marked: true,
             });
         }
         if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
-            stop.resumed = session.position.next;
+            (stop.resumed, stop.is_marked) = (session.position.next, true);
             self.change_mail(Change::Stops(Stops::one(id, part.key, *stop)), view);
         }
         let (generation, supports) = (session.generation_for(writer), 0);
@@ -152,6 +159,37 @@ impl Leader {
         PartOutcome::Saved(session.position, count)
     }
 
+    /// Where `part` ends, if it repeats the last reports that `writer` saved before it lost the vehicle. A refusal would
+    /// have the gateway keep them, to be sent again.
+    fn saved_before_it_was_barred(
+        &mut self,
+        writer: u32,
+        part: &GatewayPart,
+        session: &Session,
+        stop: Option<Stop>,
+        view: &LeaderView<'_>,
+    ) -> Option<Position> {
+        let (id, position) = (part.session, session.position);
+        let (last_writer, end) = if { session.public_key } != Some(part.key) {
+            let stop = self.allowing_for_losses(id, stop.filter(|it| it.is_marked)?, view);
+            (stop.writer, stop.at)
+        } else if session.revoked
+            && stop.is_none_or(|it| across_an_absence(part, it, position).is_none())
+        {
+            (session.writer(), position)
+        } else {
+            return None;
+        };
+        let is_its_last = writer == last_writer
+            && !part.reports.is_empty()
+            && unsaved(part, end).is_ok_and(<[_]>::is_empty);
+        let is_kept = is_its_last
+            && !view.is_given_up
+            && !self.is_in_doubt(id, session, view)
+            && !self.must_await_parent(id, view);
+        is_kept.then_some(end)
+    }
+
     /// As for a session in doubt, a stop must not vouch for reports that may have been given up since.
     fn allowing_for_losses(&self, id: SessionId, mut stop: Stop, view: &LeaderView<'_>) -> Stop {
         let (lost, applied) = (self.ledger.lost_parts.of(id), &view.state.ledger);
@@ -171,7 +209,7 @@ impl Leader {
         view: &LeaderView<'_>,
     ) {
         if let Some(key) = session.public_key
-            && session.has_a_writer()
+            && session.writer() != 0
             && self.ledger.version >= GroupVersion::V3
         {
             // A gateway that has saved nothing since its last stop may still hold a part from before that.
@@ -182,6 +220,7 @@ impl Leader {
                 time: unmoved.map_or(session.heard_from(), |it| it.time),
                 writer: session.writer(),
                 resumed: position.next,
+                is_marked: session.has_a_writer(),
             };
             self.change_mail(Change::Stops(Stops::one(id, key, stop)), view);
         }

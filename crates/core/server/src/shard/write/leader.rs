@@ -100,6 +100,8 @@ pub(crate) struct LeaderView<'a> {
     pub out_of_space: bool,
     /// Then any vehicle may have been revoked, for all that the shard knows.
     pub is_given_up: bool,
+    /// It has yet to hear what its ancestors have lost.
+    pub awaits_parent: bool,
 }
 
 impl Leader {
@@ -241,6 +243,7 @@ impl Leader {
                 // Its receiver has a false directory.
                 _ if !self.stage.accepts(forwarded.session()) => Err(Verdict::NO_LEADER),
                 _ if view.is_given_up => Err(Verdict::Revoked),
+                _ if self.must_await_parent(forwarded.session(), view) => Err(Verdict::NO_LEADER),
                 _ if let Err(wait) = self.admit(&forwarded, view) => Err(Verdict::overloaded(wait)),
                 Forwarded::Hello {
                     session,
@@ -480,7 +483,7 @@ impl Leader {
         };
         let mut next = position.next;
         loop {
-            let verdict = if let Some(held) = self.reorder.take_ready(session, next) {
+            let verdict = if let Some(held) = self.reorder.take_ready(session, next, view.now) {
                 self.judge_held(&held, view)
             } else if let Some(kept) = self.reorder.take_kept(session, next, view.now) {
                 let verdict = self.judge_packet(kept.requester, kept.packet(), None, view);

@@ -43,6 +43,14 @@ pub(crate) struct Held {
 }
 
 impl Held {
+    fn aged(mut self, now: Duration) -> Self {
+        let wait = now.saturating_sub(self.came_at);
+        if wait.as_secs() > 0 {
+            self.reports = Run(&self.reports).after(wait, &mut Vec::new()).0.to_vec();
+        }
+        self
+    }
+
     pub fn packet(&self) -> Packet<'_> {
         Packet {
             session: self.session,
@@ -128,16 +136,13 @@ impl Reorder {
     }
 
     /// A packet of `session` that no longer leaves a gap, now that it has reached `next`.
-    pub fn take_ready(&mut self, session: SessionId, next: u64) -> Option<Held> {
-        self.held.take_ready(session, next)
+    pub fn take_ready(&mut self, session: SessionId, next: u64, now: Duration) -> Option<Held> {
+        Some(self.held.take_ready(session, next)?.aged(now))
     }
 
     /// The same, of those that have had their answers.
     pub fn take_kept(&mut self, session: SessionId, next: u64, now: Duration) -> Option<Held> {
-        let mut kept = self.kept.take_ready(session, next)?;
-        let wait = now.saturating_sub(kept.came_at);
-        kept.reports = Run(&kept.reports).after(wait, &mut Vec::new()).0.to_vec();
-        Some(kept)
+        Some(self.kept.take_ready(session, next)?.aged(now))
     }
 
     /// A packet that must now be answered.

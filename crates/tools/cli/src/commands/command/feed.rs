@@ -5,23 +5,31 @@ use std::{
     fs,
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::atomic::Ordering,
+    sync::atomic::{AtomicBool, Ordering},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
-use api::commands::{CommandStatus, Cursor, CursorText};
+use api::{
+    Client, Refusal,
+    commands::{CommandStatus, Cursor, CursorText, Reading},
+};
 use authority::{AtomicFile, Paths};
+use directory::Bucket;
+use wire::ShardId;
 
 use super::tally::as_lines;
 use crate::{
+    cursor_file::lock_beside,
     delivery::Delivery,
     group::{Group, Target},
     signals::stop_on_signals,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A busy shard has a further page whenever it is asked, and meanwhile the others forget results. So each has a turn.
+const TURN: Duration = Duration::from_millis(250);
 
 /// Give every command as a line of JSON, and again whenever it has changed
 ///
@@ -50,13 +58,14 @@ pub struct Feed {
 
 impl Feed {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut delivery =
-            (self.exec).map_or_else(Delivery::to_stdout, |it| Ok(Delivery::to_command(it)))?;
+        let mut delivery = Delivery::of_feed(self.exec, self.cursors.is_some())?;
         if self.cursors.is_some() && !delivery.can_confirm() {
             eprintln!(
                 "warning: a pipe or a terminal confirms nothing, so the cursors will not move. Use --exec COMMAND, or `>> FILE`"
             );
         }
+        let moved = self.cursors.as_deref().filter(|_| delivery.can_confirm());
+        let _lock = moved.map(lock_beside).transpose()?;
         let mut cursors = self
             .cursors
             .as_deref()
@@ -65,88 +74,189 @@ impl Feed {
             .unwrap_or_default();
         let (mut group, stop) = (self.target.connect(paths)?, stop_on_signals()?);
         // Only a group that has answered once is waited for.
-        group.ask(|server| server.command_feed(None))?;
+        let roots = group.ask(|server| server.command_feed(None))?;
         if self.follow {
             group.watch_members();
         }
+        let mut reader = Reader::new(&mut group, &stop);
         if cursors.is_empty() {
-            cursors = first_cursors(&mut group)?;
-            if let Some(file) = self.cursors.as_ref().filter(|_| delivery.can_confirm()) {
+            let began = roots.now.map(|it| it.0.after);
+            cursors.extend(roots.next.iter().map(|it| (it.0, began)));
+            if let Some(file) = moved {
                 save(file, &cursors)?;
             }
         }
-        loop {
-            read_to_the_end(&mut group, &mut cursors, |page, cursors, has_missed| {
-                if has_missed {
-                    let missed = "some results were forgotten before this reader got them";
-                    ensure!(
-                        self.skip_lost,
-                        "{missed}; to go on without them, give --skip-lost"
-                    );
-                    eprintln!("warning: {missed}");
-                }
-                if !page.is_empty() {
-                    delivery.write(&as_lines(page))?;
-                }
-                match &self.cursors {
-                    Some(file) if page.is_empty() && delivery.can_confirm() => save(file, cursors),
-                    Some(file) if !page.is_empty() && delivery.confirm()? => save(file, cursors),
-                    None if !page.is_empty() => delivery.confirm().map(drop),
-                    _ => Ok(()),
-                }
-            })?;
-            if !self.follow || stop.load(Ordering::Relaxed) {
-                return Ok(());
+        let has_ended = reader.read(&mut cursors, self.follow, |page, cursors, has_missed| {
+            if has_missed {
+                let missed = "some results were forgotten before this reader got them";
+                ensure!(
+                    self.skip_lost,
+                    "{missed}; to go on without them, give --skip-lost"
+                );
+                eprintln!("warning: {missed}");
             }
-            thread::sleep(LOOK_EVERY);
-        }
+            if !page.is_empty() {
+                delivery.write(&as_lines(page))?;
+            }
+            match &self.cursors {
+                Some(file) if page.is_empty() && delivery.can_confirm() => save(file, cursors),
+                Some(file) if !page.is_empty() && delivery.confirm()? => save(file, cursors),
+                None if !page.is_empty() => delivery.confirm().map(drop),
+                _ => Ok(()),
+            }
+        })?;
+        ensure!(
+            has_ended || self.follow,
+            "it was stopped before the end of the feed"
+        );
+        Ok(())
     }
 }
 
-/// Each with the place at which a result was last forgotten before the reader began, until it has passed that.
+/// Each with the place at which the reader began, until it has passed that. Results that were forgotten earlier are excused.
 type Cursors = BTreeMap<Cursor, Option<u64>>;
 
-/// Where a new reader begins. It asks every shard before it delivers anything, since a delivery may take long.
-fn first_cursors(group: &mut Group) -> anyhow::Result<Cursors> {
-    let mut cursors = Cursors::new();
-    let mut unasked = group.insist(|server| server.command_feed(None))?.next;
-    while let Some(CursorText(cursor)) = unasked.pop() {
-        let page = group.insist(|server| server.command_feed(Some(cursor)))?;
-        match page.next.iter().any(|it| it.0.shard == cursor.shard) {
-            true => _ = cursors.insert(cursor, page.last_missed.map(|it| it.0.after)),
-            false => unasked.extend(page.next),
-        }
-    }
-    Ok(cursors)
-}
-
-/// Shows `take` each page, with the cursors as they are after it, and whether the reader has missed results. It
-/// outlasts any outage.
+/// Shows `take` every page from the start. It outlasts any outage.
 pub fn read_to_the_end(
     group: &mut Group,
-    cursors: &mut Cursors,
-    mut take: impl FnMut(&[CommandStatus], &Cursors, bool) -> anyhow::Result<()>,
+    mut take: impl FnMut(&[CommandStatus]),
 ) -> anyhow::Result<()> {
-    let known = BTreeSet::from_iter(cursors.keys().map(|it| it.shard.prefix()));
-    let roots = group.insist(|server| server.command_feed(None))?.next;
-    let roots = roots.into_iter().map(|it| (it.0, None));
-    cursors.extend(roots.filter(|it| !known.contains(&it.0.shard.prefix())));
-    let mut unread = Vec::from_iter(cursors.keys().copied());
-    while let Some(cursor) = unread.pop() {
-        let page = group.insist(|server| server.command_feed(Some(cursor)))?;
-        let next = Vec::from_iter(page.next.iter().map(|it| it.0));
-        if next != [cursor] {
-            let excused = cursors.remove(&cursor).flatten();
-            cursors.extend(
-                next.iter()
-                    .map(|it| (*it, excused.filter(|last| it.after < *last))),
-            );
-            unread.extend(next);
-            let has_missed = page.last_missed.map(|it| it.0.after) > excused;
-            take(&page.commands, cursors, has_missed)?;
+    let never = AtomicBool::new(false);
+    Reader::new(group, &never).read(&mut Cursors::new(), false, |page, _, _| {
+        take(page);
+        Ok(())
+    })?;
+    Ok(())
+}
+
+struct Reader<'a> {
+    group: &'a mut Group,
+    stop: &'a AtomicBool,
+    /// When it last said that it is still trying.
+    said_at: Instant,
+    /// The shards from which it has gone back to a root. To be led to one again is an error.
+    lost: BTreeSet<ShardId>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(group: &'a mut Group, stop: &'a AtomicBool) -> Self {
+        Self {
+            group,
+            stop,
+            said_at: Instant::now(),
+            lost: BTreeSet::new(),
         }
     }
-    Ok(())
+
+    fn is_stopped(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+
+    /// `None` once it has been told to stop.
+    fn insist<T>(
+        &mut self,
+        call: impl Fn(&Client) -> Result<T, api::Error>,
+    ) -> anyhow::Result<Option<T>> {
+        let mut answer = None;
+        while answer.is_none() && !self.is_stopped() {
+            answer = self.group.attempt(&mut self.said_at, &call)?;
+        }
+        Ok(answer)
+    }
+
+    /// Shows `take` each page, with the cursors as they are after it, and whether the reader has missed results. A shard
+    /// that does not answer only misses its turn. Returns whether it came to the end, before it was told to stop.
+    fn read(
+        &mut self,
+        cursors: &mut Cursors,
+        follows: bool,
+        mut take: impl FnMut(&[CommandStatus], &Cursors, bool) -> anyhow::Result<()>,
+    ) -> anyhow::Result<bool> {
+        let mut ends = BTreeSet::new();
+        while let Some(roots) = self.insist(|server| server.command_feed(None))? {
+            let known = BTreeSet::from_iter(cursors.keys().map(|it| it.shard.prefix()));
+            let new = roots.next.iter().map(|it| (it.0, None));
+            cursors.extend(new.filter(|it| !known.contains(&it.0.shard.prefix())));
+            for cursor in &BTreeSet::from_iter(cursors.keys().copied()) - &ends {
+                ends.extend(self.take_turn(cursor, &roots.next, cursors, &mut take)?);
+            }
+            let has_ended = cursors.keys().all(|it| ends.contains(it));
+            if has_ended && !follows {
+                return Ok(true);
+            } else if has_ended {
+                thread::sleep(LOOK_EVERY);
+                self.said_at = Instant::now();
+            }
+            ends.retain(|_| !follows);
+        }
+        Ok(false)
+    }
+
+    /// Returns the cursor at the end of the shard's changes, if it got there.
+    fn take_turn(
+        &mut self,
+        mut cursor: Cursor,
+        roots: &[CursorText],
+        cursors: &mut Cursors,
+        take: &mut impl FnMut(&[CommandStatus], &Cursors, bool) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Option<Cursor>> {
+        let (began, shard) = (Instant::now(), cursor.shard);
+        let root = roots
+            .iter()
+            .find(|it| it.0.shard != shard && it.0.shard.prefix() == shard.prefix());
+        let root = root.filter(|_| !self.lost.contains(&shard));
+        while began.elapsed() < TURN && cursors.contains_key(&cursor) && !self.is_stopped() {
+            let call = |server: &Client| match (server.command_feed(Some(cursor)), root) {
+                (Err(api::Error::Refused(Refusal::ForeignCursor)), Some(root)) => Ok(Err(root.0)),
+                (page, _) => page.map(Ok),
+            };
+            let page = match self.group.attempt(&mut self.said_at, call)? {
+                Some(Ok(page)) => page,
+                // A restore has lost the split, and gives every command again. The root leads to whichever shards have them.
+                Some(Err(root)) => {
+                    let lost = cursors.extract_if(.., |it, _| it.shard.prefix() == shard.prefix());
+                    let (root, excused) = back_to(root, lost.collect());
+                    cursors.insert(root, excused);
+                    self.lost.insert(shard);
+                    break;
+                }
+                None => break,
+            };
+            let next = Vec::from_iter(page.next.iter().map(|it| it.0));
+            if next == [cursor] {
+                return Ok(Some(cursor));
+            }
+            // A place in a lost history may be later than anything that has been forgotten since.
+            let has_begun_again = next.iter().any(|it| is_of_another_history(it, &cursor));
+            let excused = cursors
+                .remove(&cursor)
+                .flatten()
+                .filter(|_| !has_begun_again);
+            let is_excused = |it: &Cursor| excused.filter(|last| it.after < *last);
+            cursors.extend(next.iter().map(|it| (*it, is_excused(it))));
+            let has_missed = page.last_missed.map(|it| it.0.after) > excused;
+            take(&page.commands, cursors, has_missed)?;
+            let [only] = next[..] else { break };
+            cursor = only;
+        }
+        Ok(None)
+    }
+}
+
+fn is_of_another_history(one: &Cursor, other: &Cursor) -> bool {
+    (one.reading.zip(other.reading)).is_some_and(|(one, other)| {
+        (one.history, one.recoveries) != (other.history, other.recoveries)
+    })
+}
+
+/// The cursor at `root` that takes the place of the `lost` ones below it, with what it is excused.
+fn back_to(mut root: Cursor, lost: Cursors) -> (Cursor, Option<u64>) {
+    let bucket = Reading::number_of(Bucket::whole(root.shard.prefix()));
+    let readings = lost.keys().map(|it| it.reading);
+    let least = readings.min_by_key(|it| it.map(|it| it.had)).flatten();
+    root.reading = least.map(|it| Reading { bucket, ..it });
+    let read = (lost.iter()).map(|(it, excused)| it.after.max(excused.unwrap_or(0)));
+    (root, read.min())
 }
 
 fn parse(word: &str) -> anyhow::Result<(Cursor, Option<u64>)> {

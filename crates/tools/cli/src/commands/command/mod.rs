@@ -1,6 +1,7 @@
 //! `command`: sends commands to vehicles, and says what became of them. `docs/commands.md` is the guide.
 
 mod feed;
+mod first_dates;
 mod send;
 mod tally;
 mod vehicles;
@@ -168,9 +169,8 @@ impl Selection {
 
 fn held_in(group: &mut Group) -> anyhow::Result<BTreeMap<Option<CommandId>, Vec<SessionId>>> {
     let mut states = BTreeMap::new();
-    feed::read_to_the_end(group, &mut Default::default(), |page, _, _| {
+    feed::read_to_the_end(group, |page| {
         states.extend(page.iter().map(|it| ((it.id, it.session), it.state)));
-        Ok(())
     })?;
     let mut held = BTreeMap::<_, Vec<_>>::new();
     for ((id, session), _) in states.into_iter().filter(|it| it.1 == State::Held) {

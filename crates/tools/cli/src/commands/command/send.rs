@@ -4,8 +4,9 @@ use std::{
     fs::File,
     io::Read,
     num::NonZeroU32,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
+        Once,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
@@ -15,12 +16,17 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use api::commands::{
-    Action, Command, CommandId, Commands, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Signer, State,
+    Action, Command, CommandId, Commands, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Refused, Signer, State,
 };
 use authority::Paths;
 use wire::{MAX_COMMAND_BYTES, SessionId};
 
-use super::{Tally, Which, sender_folder, vehicles::Vehicles};
+use super::{
+    Tally, Which,
+    first_dates::{Dates, FirstDates},
+    sender_folder,
+    vehicles::Vehicles,
+};
 use crate::{
     group::{Group, Target},
     signals::{LOOK_FOR_SIGNALS_EVERY, stop_on_signals},
@@ -37,7 +43,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 ///
 /// It succeeds once every mailbox has the command on three servers in two sites. A vehicle gets it after its next ack, and
 /// its commands in order. Ctrl-C stops a list part of the way through: run it again with the same --key or --id to go
-/// on, or take it back with `command cancel`.
+/// on, or take it back with `command cancel`. A repeat has the dates of the first, which the sender's folder keeps.
 #[derive(clap::Args)]
 pub struct Send {
     #[command(flatten)]
@@ -88,7 +94,7 @@ impl Send {
             payload: &payload,
         };
         command.check()?;
-        let mut group = self.target.showing(folder).connect(paths)?;
+        let mut group = self.target.showing(folder.clone()).connect(paths)?;
         let list = self.vehicles.resolve(&group, paths)?;
         let (id, mut sessions) = (command.id, list.sessions.clone());
         if self.rate.is_none() {
@@ -104,7 +110,14 @@ impl Send {
             true => stop_on_signals()?,
             false => Default::default(),
         };
-        let queued = self.queue(command, &sessions, &signer, &group, &mut tally, &stop);
+        let queued = self.queue(
+            command,
+            &sessions,
+            (&signer, &folder),
+            &group,
+            &mut tally,
+            &stop,
+        );
         let failures = tally.failures(|_| false);
         if queued.is_err() || !failures.is_empty() || !self.wait {
             tally.print();
@@ -152,28 +165,81 @@ impl Send {
         &self,
         command: Command<'_>,
         sessions: &[SessionId],
-        signer: &Signer,
+        (signer, folder): (&Signer, &Path),
         group: &Group,
         tally: &mut Tally,
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
         let size = (self.rate).map_or(usize::MAX, |it| it.get().div_ceil(CALLS_A_SECOND) as usize);
-        let calls = Vec::from_iter(sessions.chunks(size.min(MAX_VEHICLES_IN_A_CALL)));
-        let gap = (self.rate).map(|it| Duration::from_secs(calls[0].len() as u64) / it.get());
+        let size = size.min(MAX_VEHICLES_IN_A_CALL);
+        let first_dates = FirstDates::of(&command, folder);
+        let mut earlier = (first_dates.load(sessions))
+            .with_context(|| format!("cannot read what has been sent from {}", folder.display()))?;
+        // A date from a clock that has since been mended would outrank the values that follow it.
+        let now_ms = times::now().0;
+        earlier.retain(|_, it| it.issued_ms <= now_ms);
+        let life_ms = self.expires.as_millis() as u64;
+        if earlier
+            .values()
+            .any(|it| it.expires_ms != it.issued_ms + life_ms)
+        {
+            eprintln!(
+                "warning: a repeat keeps its first expiry; to change that, cancel it and use a new --key"
+            );
+        }
+        let mut sessions = sessions.to_vec();
+        sessions.sort_by_cached_key(|it| (!earlier.contains_key(it), earlier.get(it)));
+        let alike = sessions.chunk_by(|one, next| earlier.get(one) == earlier.get(next));
+        let calls = Vec::from_iter(alike.flat_map(|it| it.chunks(size)));
+        let gap =
+            (self.rate).map(|it| Duration::from_secs(size.min(sessions.len()) as u64) / it.get());
         let is_a_list = tally.list.is_from_a_file;
-        let call = |group: &mut Group, sessions| {
+        let warning = Once::new();
+        let save = |sessions: &[SessionId], dates| {
+            // Credentials are often mounted read-only, and must still send.
+            if let Err(error) = first_dates.save(sessions, dates) {
+                let folder = folder.display();
+                warning.call_once(|| eprintln!(
+                    "warning: cannot save the command's dates in {folder}: {error}; if a restore loses it, its repeat will pass for a new command"
+                ));
+            }
+        };
+        let call = |group: &mut Group, sessions: &[SessionId]| {
+            let first = earlier.get(&sessions[0]).copied();
             // Each is dated as it goes, or a slow list's last would seem older than commands that had come meanwhile.
-            let now = SystemTime::UNIX_EPOCH.elapsed()?;
+            let issued_ms = times::now().0;
+            let dates = first.unwrap_or(Dates {
+                issued_ms,
+                expires_ms: issued_ms + life_ms,
+            });
+            if first.is_none() {
+                save(sessions, dates);
+            }
             let command = Command {
-                issued_ms: now.as_millis() as u64,
-                expires_ms: (now + self.expires).as_millis() as u64,
+                issued_ms: dates.issued_ms,
+                expires_ms: dates.expires_ms,
                 ..command
             };
             let signed = signer.sign(&command, sessions)?;
-            match is_a_list {
-                true => group.insist(|server| server.send_command(&signed)),
-                false => group.ask(|server| server.send_command(&signed)),
+            let mut copies = u32::from(first.is_some());
+            let send = |server: &api::Client| {
+                copies += 1;
+                server.send_command(&signed)
+            };
+            let answer = match is_a_list {
+                true => group.insist(send)?,
+                false => group.ask(send)?,
+            };
+            // If its only copy has left no trace, the next is no repeat.
+            let refused = answer
+                .refused
+                .iter()
+                .filter(|it| it.reason != Refused::TooOld);
+            let refused = Vec::from_iter(refused.map(|it| it.session));
+            if copies == 1 && !refused.is_empty() {
+                save(&refused, Dates::NONE);
             }
+            Ok(answer)
         };
         // A rate needs one caller, which then also keeps the list's order and makes no burst after an outage.
         let callers = match gap {

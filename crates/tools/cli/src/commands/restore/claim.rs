@@ -9,7 +9,10 @@ use directory::{Archive, Bootstrapped, Directory};
 use storage::restore::note::{self, Note};
 use wire::KeyId;
 
-use super::{later::rivals_in, stores::Source};
+use super::{
+    later::{has_missed_our_root, rivals_in},
+    stores::Source,
+};
 use crate::{consent::Consent, text};
 
 /// Other groups that have run in a store, each with its latest key that the store shows.
@@ -126,7 +129,7 @@ fn check_can_stop(
                 .map(|_| true)
                 .with_context(|| format!("cannot read {url}; run this again"))?,
         };
-        if our_root > key.root_number().saturating_add(1) {
+        if has_missed_our_root(*key, ours) {
             bail!(
                 "{url} shows that group {id:016x} has run, and has never heard of this folder's root, whose key therefore \
                  cannot stop it. Nothing was bootstrapped. To abandon it, stop its servers for good, move group-{id:016x}/ \

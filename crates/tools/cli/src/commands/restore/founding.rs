@@ -221,7 +221,10 @@ pub(super) fn run(
             );
         }
     }
-    fs::remove_file(Unfinished::file(paths))?;
+    // That is unfinished until its folder has been renamed.
+    if !args.in_place {
+        fs::remove_file(Unfinished::file(paths))?;
+    }
 
     let dir = if args.in_place { old_dir } else { paths.dir() }.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");

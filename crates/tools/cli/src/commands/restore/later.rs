@@ -99,6 +99,7 @@ pub(super) fn rivals_in(
         let is_noted = note::read::<RestoredAs>(&source.store, id, &root.roots())?.is_some();
         if is_noted && key.rank() < ours.signed.key_id().rank() {
             replaced.push(key.rank());
+            others.extend(has_missed_our_root(key, ours).then_some((id, key)));
         } else if id != ours.group {
             others.push((id, key));
         }
@@ -107,4 +108,9 @@ pub(super) fn rivals_in(
     let first = replaced.into_iter().min();
     others.retain(|it| Some(it.1.rank()) > first);
     Ok(others.into_iter().collect())
+}
+
+/// A group with that key knows only its own root and the next, and so cannot check our notes.
+pub(super) fn has_missed_our_root(key: KeyId, ours: &Directory) -> bool {
+    ours.signed.root_number() > key.root_number().saturating_add(1)
 }

@@ -20,7 +20,7 @@ pub(super) fn by_other_sources(
 ) -> anyhow::Result<BTreeSet<SessionId>> {
     let bases = survey.shards.values().map(|it| (&it.backup, &it.refill));
     let outnumbered = (bases.clone().flat_map(|it| it.1)).flat_map(|it| &it.outnumbered);
-    let mut made = BTreeMap::from_iter(outnumbered.map(|it| (it.session, Vec::new())));
+    let mut made = BTreeMap::from_iter(outnumbered.map(|it| (it.0.session, Vec::new())));
     let ledger = Paths::new(old_dir).ledger();
     if !made.is_empty() && ledger.exists() {
         for it in authority::read_every_key(&ledger)? {

@@ -122,18 +122,27 @@ impl<'a> Survey<'a> {
             text::servers(&Vec::from_iter(suspect))
         );
         let (on_disks, damaged_files) = replay(&disks, &record)?;
-        let backups = found.iter().map(|(&id, it)| (id, it.0.clone()));
-        let mut bases = restore::merge(backups.collect(), on_disks);
-        ensure!(
-            !bases.is_empty(),
-            "neither the disks nor the stores have any shard of group {group:016x}{}",
-            describe_damage(&damaged_files)
-        );
         let mut outranked = read_outranked(sources, group, &found)?;
         outranked.retain(|it| {
             it.tagged_under(group, &tags.roots).is_some()
                 && (tags.trusts_earlier || !tags.has_ended(it))
         });
+        for it in &outranked {
+            witnessed.add(&mut record, &it.group);
+        }
+        let given_up = (outranked.iter()).filter_map(|it| {
+            Some((
+                it.shard,
+                restore::OnDisks::given_up(it, &found[&it.shard].0)?,
+            ))
+        });
+        let backups = found.iter().map(|(&id, it)| (id, it.0.clone()));
+        let mut bases = restore::merge(backups.collect(), given_up.chain(on_disks));
+        ensure!(
+            !bases.is_empty(),
+            "neither the disks nor the stores have any shard of group {group:016x}{}",
+            describe_damage(&damaged_files)
+        );
         restore::keep_the_present_history(&mut bases, outranked);
         found.retain(|id, _| bases.contains_key(id));
 
@@ -173,6 +182,7 @@ impl<'a> Survey<'a> {
                 tags.cure
             },
         };
+        let mut counts = restore::EarlierCounts::default();
         let with_its_store = |(id, (mut backup, refill)): (_, (Backup, Option<Refill>))| {
             let region = region_of(&backup)?;
             let store = *stores.get(region).with_context(|| {
@@ -188,6 +198,7 @@ impl<'a> Survey<'a> {
                 &disks,
                 &mut backup,
                 refill,
+                &mut counts,
             );
             let refill = refill.with_context(|| store.url.clone())?;
             anyhow::Ok((

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use types::mail::{Progress, State};
+use types::mail::{Progress, State, last_change_before};
 use wire::{CommandId, Handled, SessionId};
 
 use super::{Batch, CHANGE_BITS, Change, Dated, Letter, Mailboxes, Step};
@@ -36,7 +36,7 @@ impl Mailboxes {
             }
             Change::Step(session, named, ref step) => {
                 let found = self.batch_meant(session, named, are_interleaved);
-                let earliest = dated.time.0.saturating_mul(1 << CHANGE_BITS);
+                let earliest = last_change_before(dated.time);
                 let last = self.last_change.max(earliest);
                 take(self, session, found.unwrap_or(named), step.clone());
                 // Its leader counted it, even if it changes nothing here.
@@ -78,6 +78,8 @@ impl Mailboxes {
             change: self.last_change,
             signature: None,
             is_overtaken: false,
+            is_offer_presumed: false,
+            first_fed: None,
             progress: Progress {
                 state: State::Done,
                 may_have_arrived: true,

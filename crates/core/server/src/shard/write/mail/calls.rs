@@ -1,10 +1,12 @@
 //! What a leader does with mailboxes for senders, readers and operators.
 
-use directory::GroupVersion;
+use std::time::Duration;
+
+use directory::{Bucket, Directory, GroupVersion};
 use keys::GroupTime;
 use types::mail::{
     Action, Answer, Cursor, MAX_CLOCK_LEAD, MAX_LIFE, MAX_PENDING, MAX_VEHICLES_IN_A_CALL, Outcome,
-    Refused, Request, Sending, State,
+    Reading, Refused, Request, Sending, State, last_change_before,
 };
 use wire::{CommandId, SessionId};
 
@@ -13,7 +15,7 @@ use crate::{
     context::Context,
     messages::Reply,
     shard::state::{
-        Command,
+        Command, Stage,
         mail::{Batch, Change, Letter, Mailbox, Mailboxes, PENDING_LETTER_BYTES, Step},
         spent_ids::Fate,
     },
@@ -73,7 +75,7 @@ impl Leader {
             }
             Request::Follow { cursor, only_from } => {
                 let (id, only_from) = (None, only_from.as_deref());
-                let page = self.follow(*cursor, Wanted { id, only_from });
+                let page = self.follow(*cursor, Wanted { id, only_from }, view, cx)?;
                 return Some(Reply::Answer(Ok(crate::Answer::Mail(page))));
             }
         };
@@ -136,7 +138,10 @@ impl Leader {
                 vehicles: new,
             };
             self.change_mail(Change::Accept(accepted), view);
-            (sessions.into_iter()).for_each(|it| self.replace_settings(it, &heading.setting, view));
+            let may_have_been_lost = heading.issued < self.date_of_last_loss(view);
+            for session in sessions {
+                self.settle_newest(session, &heading.setting, may_have_been_lost, view);
+            }
         }
         let wanted = Wanted {
             id: Some(heading.id),
@@ -206,10 +211,40 @@ impl Leader {
         }
     }
 
+    /// Holds the letter that has just been accepted if it `may_have_been_lost`, and ends the values that are outdated.
+    fn settle_newest(
+        &mut self,
+        session: SessionId,
+        setting: &str,
+        may_have_been_lost: bool,
+        view: &LeaderView<'_>,
+    ) {
+        let outdated = self.outdated_values(session, setting);
+        let newest = self
+            .mail
+            .boxes
+            .letters(session)
+            .next_back()
+            .expect("it has one")
+            .0
+            .batch;
+        if may_have_been_lost {
+            let may_have_arrived = true;
+            self.take_step(session, newest, Step::Hold { may_have_arrived }, view);
+        }
+        for batch in outdated {
+            let step = match batch == newest && self.ledger.version >= GroupVersion::V3 {
+                true => Step::Overtake(()),
+                false => Step::End(State::Replaced),
+            };
+            self.take_step(session, batch, step, view);
+        }
+    }
+
     /// The value that was signed last stands, so that a call which comes late cannot undo a later one.
-    fn replace_settings(&mut self, session: SessionId, name: &str, view: &LeaderView<'_>) {
+    fn outdated_values(&self, session: SessionId, name: &str) -> Vec<u64> {
         if name.is_empty() {
-            return;
+            return Vec::new();
         }
         let letters = self.mail.boxes.letters(session);
         let counts = letters.clone().filter(|(letter, batch)| {
@@ -219,17 +254,10 @@ impl Leader {
         let latest = counts
             .max_by_key(|(_, it)| it.heading.issued)
             .map(|it| it.0.batch);
-        let newest = letters.clone().next_back().map(|it| it.0.batch);
         let replaced = letters.filter(|(letter, batch)| {
             Some(letter.batch) != latest && is_replaceable(letter, batch, name)
         });
-        for batch in Vec::from_iter(replaced.map(|it| it.0.batch)) {
-            let step = match Some(batch) == newest && self.ledger.version >= GroupVersion::V3 {
-                true => Step::Overtake(()),
-                false => Step::End(State::Replaced),
-            };
-            self.take_step(session, batch, step, view);
-        }
+        replaced.map(|it| it.0.batch).collect()
     }
 
     fn act(
@@ -259,10 +287,12 @@ impl Leader {
         let letters = Vec::from_iter(letters.map(|(it, _)| (it.batch, may_have_arrived(it))));
         let known = self.session(session, view);
         let unknown = wanted.id.filter(|_| letters.is_empty());
-        let spent = self.mail.boxes.of(session).map(|it| &it.spent);
+        let mailbox = self.mail.boxes.of(session);
         let may_have_arrived = match unknown {
-            Some(id) if spent.is_some_and(|it| it.may_have_arrived(id, view.date)) => true,
-            Some(id) if spent.is_some_and(|it| it.has(id, Fate::Cancelled, view.date)) => false,
+            Some(id) if mailbox.is_some_and(|it| it.may_have_offered(id, view.date)) => true,
+            Some(id) if mailbox.is_some_and(|it| it.spent.has(id, Fate::Cancelled, view.date)) => {
+                false
+            }
             Some(_) => view.time < end_of_doubt,
             None => letters.iter().any(|it| it.1),
         };
@@ -282,8 +312,8 @@ impl Leader {
                 Action::Cancel if may_have_arrived => continue,
                 Action::Cancel | Action::Abandon => {
                     // So that one which only a lost history can have offered ends as abandoned.
-                    if may_have_arrived && end_of_doubt > GroupTime(0) {
-                        self.mark_as_offered(session, batch, view);
+                    if may_have_arrived {
+                        self.presume_offered(session, batch, view);
                     }
                     Step::End(State::Cancelled)
                 }
@@ -312,31 +342,84 @@ impl Leader {
         }
     }
 
-    /// A child has its parent's letters under their old numbers, so a cursor goes on in both from where it was.
-    fn follow(&mut self, mut cursor: Cursor, wanted: Wanted<'_>) -> Answer {
-        if let Some(children) = self.stage.children() {
-            let next = children.map(|shard| Cursor { shard, ..cursor }).into();
-            return Answer {
-                next,
-                ..Answer::default()
-            };
+    /// A cursor from before a loss begins again, since the changes after that may have lower numbers than those it read.
+    fn in_this_history(
+        &self,
+        mut cursor: Cursor,
+        bucket: Bucket,
+        view: &LeaderView<'_>,
+        directory: &Directory,
+    ) -> Cursor {
+        let now = last_change_before(view.time.max(view.state.time) + Duration::from_millis(1));
+        let ours = Reading::new(bucket, directory);
+        let is_from_before_a_loss = match cursor.reading {
+            Some(it) => it.is_from_before_a_loss(directory),
+            None => cursor.after > now.max(self.mail.boxes.last_change()),
+        };
+        if is_from_before_a_loss {
+            let is_the_loss_ours = cursor.reading.is_none_or(|it| {
+                it.history != ours.history || it.recoveries < self.ledger.unsafe_recoveries()
+            });
+            let spans = view.state.lost_spans().filter(|_| is_the_loss_ours);
+            let parted_at = spans.map(|it| it.positions.start).max();
+            let shared = last_change_before(parted_at.unwrap_or(view.time).min(view.time));
+            let had = cursor.reading.map_or(cursor.after, |it| it.had).min(shared);
+            (cursor.after, cursor.reading) = (0, Some(Reading { had, ..ours }));
         }
+        let reading = cursor.reading.or(Some(ours));
+        Cursor {
+            reading: reading.filter(|_| self.ledger.version >= GroupVersion::V3),
+            ..cursor
+        }
+    }
+
+    /// A child has its parent's letters under their old numbers, so a cursor goes on in both from where it was.
+    fn follow(
+        &mut self,
+        cursor: Cursor,
+        wanted: Wanted<'_>,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<Answer> {
+        let bucket = match self.stage {
+            Stage::Importing => return None,
+            Stage::Open { bucket, .. } => bucket,
+            Stage::Closed {
+                bucket, children, ..
+            } => {
+                let halves = children.into_iter().zip(bucket.halves()?);
+                let next = halves.map(|(child, half)| {
+                    let (shard, bucket) = (child.id, Reading::number_of(half));
+                    let reading = cursor.reading.map(|it| Reading { bucket, ..it });
+                    Cursor {
+                        shard,
+                        reading,
+                        ..cursor
+                    }
+                });
+                return Some(Answer {
+                    next: next.collect(),
+                    ..Answer::default()
+                });
+            }
+        };
+        let mut cursor = self.in_this_history(cursor, bucket, view, cx.directory());
         let (boxes, limit) = (&self.mail.boxes, &mut self.mail.feed_limit);
         let feed = self.mail.feed.get_or_insert_with(|| {
             let changes = |session| boxes.letters(session).map(move |it| (it.0.change, session));
             let mut feed = Vec::from_iter(boxes.sessions_from(SessionId(0)).flat_map(changes));
             feed.sort_unstable();
+            let letters = (boxes.sessions_from(SessionId(0))).flat_map(|it| boxes.letters(it));
+            let renumbered = letters.filter_map(|(it, _)| it.first_fed.and(Some(it.change)));
+            self.mail.last_renumbered = renumbered.max().unwrap_or(0);
             *limit = 4 * (feed.len() + CHANGES_A_PAGE);
             feed
         });
+        let had = cursor.reading.map_or(0, |it| it.had);
         let missed = boxes.marks.results_after(cursor.after, wanted.only_from);
+        let missed = missed.filter(move |it| it.first > had);
         let forgotten = missed.clone().map(|it| it.result).max().unwrap_or(0);
-        let last_missed = missed
-            .map(|it| Cursor {
-                after: it.at,
-                ..cursor
-            })
-            .max();
+        let last_missed = missed.map(|it| Cursor::new(cursor.shard, it.at)).max();
         let unread = &feed[feed.partition_point(|it| it.0 <= cursor.after)..];
         let mut outcomes = Vec::new();
         for &(number, session) in unread.iter().take(8 * CHANGES_A_PAGE) {
@@ -354,12 +437,17 @@ impl Leader {
         if unread.last().is_none_or(|it| it.0 == cursor.after) {
             cursor.after = cursor.after.max(forgotten);
         }
+        if let Some(reading) = &mut cursor.reading
+            && cursor.after >= self.mail.last_renumbered
+        {
+            reading.had = had.max(cursor.after);
+        }
         let next = vec![cursor];
-        Answer {
+        Some(Answer {
             outcomes,
             next,
             last_missed,
-        }
+        })
     }
 }
 

@@ -5,7 +5,11 @@ use keys::WallTime;
 use types::mail::{Heading, State};
 use wire::{Envelope, Handled, MailReply, MailRequest, Piece, Receipt, SessionId, Waiting};
 
-use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS, Standing, standing};
+use super::{
+    Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS, Standing,
+    lost_letters::{inverted, is_for},
+    standing,
+};
 use crate::{
     context::Context,
     messages::{Forwarded, Mail, Uncommitted, Verdict},
@@ -54,6 +58,10 @@ impl Leader {
         let Some((letter, its)) = boxes.letters(session).find(|it| it.1.heading.id == id) else {
             return handled != Handled::Done || self.adopt_result(session, id, result, view);
         };
+        if !is_for(receipt, letter, its) {
+            return handled != Handled::Done
+                || self.adopt_result(session, inverted(id), result, view);
+        }
         let (batch, state) = (letter.batch, letter.progress.state);
         let is_full = boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;
         let is_of_a_lost_copy = !letter.progress.may_have_arrived

@@ -1,6 +1,6 @@
 //! What an erasure does to a vehicle's mailbox.
 
-use directory::{GroupVersion, LogId, Phase};
+use directory::{Erasure, ErasureScope, GroupVersion, LogId, Phase};
 use keys::WallTime;
 use wire::SessionId;
 
@@ -20,6 +20,7 @@ impl Leader {
         &mut self,
         session: SessionId,
         (below, given): (u64, WallTime),
+        scope: ErasureScope,
         is_new: bool,
         view: &LeaderView<'_>,
         cx: &Context,
@@ -28,6 +29,8 @@ impl Leader {
             self.erase_mail(session, MailBound::ALL, view, cx);
             return WallTime(0);
         }
+        let is_anew = given == Erasure::NO_MAIL_ANEW;
+        let given = if is_anew { ONLY_A_PURGE } else { given };
         let (erasures, known) = (&view.state.manifest.erasures, self.session(session, view));
         let first = match given {
             WallTime(0) => erasures.of(session).find(|it| {
@@ -60,7 +63,20 @@ impl Leader {
                 || !erasures.of(session).any(|it| it.is_of_mail()));
         // Nothing else would show that its repeat is one.
         let needs_a_record = given == WallTime(0) && is_its_own && !is_new;
-        let is_first = first.is_none() && (has_erased_any || is_worth_a_purge || needs_a_record);
+        // The disks may have gone back in a blackout, and a restore must then know that it meant the other side's reports.
+        let blackout = view.state.last_possible_fork();
+        let may_mean_a_fork = is_its_own
+            && (scope == ErasureScope::All || below >= known.position.next)
+            && blackout.is_some_and(|blackout| {
+                // A repeat must spare those. The first call's date may be unrecorded, but was not taken since the blackout.
+                let since = view.state.calendar.date_of(blackout.end)..=view.date;
+                let may_be_a_repeat = !is_anew
+                    && !since.contains(&given)
+                    && erasures.of(session).any(|it| it.asked.below == below);
+                !may_be_a_repeat && erasures.of(session).all(|it| it.at < blackout.end)
+            });
+        let is_first = first.is_none()
+            && (has_erased_any || is_worth_a_purge || needs_a_record || may_mean_a_fork && !is_new);
         self.mail_to_purge(is_first.then_some(bound.before), has_erased_any)
     }
 
@@ -89,8 +105,8 @@ impl Leader {
     }
 
     /// The [`directory::Erasure::mail_before`] that has the mail's bytes purged, or 0 if they need no new erasure.
-    pub fn mail_to_purge(&self, new_date: Option<WallTime>, has_erased_any: bool) -> WallTime {
-        let date = new_date.or(has_erased_any.then_some(ONLY_A_PURGE));
+    pub fn mail_to_purge(&self, new_date: Option<WallTime>, needs_a_purge: bool) -> WallTime {
+        let date = new_date.or(needs_a_purge.then_some(ONLY_A_PURGE));
         date.filter(|_| self.ledger.version >= GroupVersion::V3)
             .unwrap_or_default()
     }

@@ -39,6 +39,13 @@ impl Leader {
                 }
             }
         }
+        let is_first =
+            (self.mail.boxes.of(session)).is_some_and(|it| it.spent.unlisted_until.is_none());
+        if is_first && !changes.is_empty() && self.ledger.version >= GroupVersion::V3 {
+            // It bars nothing, but sets what group version 2 forgot apart from these.
+            let (id, until, fate) = (CommandId::default(), WallTime(0), Fate::Unoffered);
+            changes.insert(0, Change::Spend(session, Spent { id, until, fate }));
+        }
         (changes.into_iter()).for_each(|it| self.change_mail(it, view));
     }
 
@@ -136,8 +143,9 @@ impl Leader {
             true => heading.expires,
             false => heading.expires.max(later(progress.changed, ENDED_KEPT_FOR)),
         };
+        let numbers = (letter.change, letter.first_fed.unwrap_or(letter.change));
         let result = (progress.result.as_ref())
-            .map(|_| Change::MissResult(heading.sender.name.clone(), Some(letter.change)));
+            .map(|_| Change::MissResult(heading.sender.name.clone(), Some(numbers)));
         [spend(until)].into_iter().chain(result).collect()
     }
 }

@@ -1,16 +1,18 @@
 //! Commands that a vehicle may have had, though its mailbox has no letter that says so.
 //!
-//! A restore or an unsafe recovery may lose any letter, and a repeat of that command then looks like a new one.
-//! See journal/bug-1441-a-cancel-succeeds-for-a-command-that-a-restore-lost.md.
+//! A restore or an unsafe recovery may lose any letter, so an id no longer says which command is meant. A copy of a lost
+//! command shows itself by its date, and a receipt by its digest. A repeat that is signed anew looks like a new command.
+//! See journal/commands-that-a-restore-lost.md.
 
 use bytes::Bytes;
-use keys::GroupTime;
+use directory::GroupVersion;
+use keys::{GroupTime, WallTime};
 use types::mail::{Heading, MAX_CLOCK_LEAD, MAX_LIFE, Sending, State};
-use wire::{CommandId, CommandSignature, Handled, SessionId};
+use wire::{CommandId, CommandSignature, Handled, Receipt, SessionId};
 
 use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS};
 use crate::shard::state::{
-    mail::{Batch, Change, Step},
+    mail::{Batch, Change, Letter, Step},
     mail_marks::ANY_SENDER,
     spent_ids::Fate,
 };
@@ -23,6 +25,22 @@ impl Batch {
     pub(super) fn has_no_sender(&self) -> bool {
         self.heading.sender.name == ANY_SENDER
     }
+}
+
+/// Whether a receipt speaks of this letter, which has its id. If it has no digest, the letter must be one that was offered,
+/// or was signed before a loss.
+pub(super) fn is_for(receipt: Receipt<'_>, letter: &Letter, batch: &Batch) -> bool {
+    let heading = &batch.heading;
+    match receipt.digest {
+        _ if batch.has_no_sender() => true,
+        [] => letter.progress.may_have_arrived && !letter.is_offer_presumed,
+        digest => Receipt::digest_of(&heading.sender.name, heading.fingerprint).starts_with(digest),
+    }
+}
+
+/// Where a result is kept if another command has its id. Readers of the feed tell commands apart only by their ids.
+pub(super) fn inverted(id: CommandId) -> CommandId {
+    CommandId(id.0.map(|it| !it))
 }
 
 impl Leader {
@@ -39,7 +57,39 @@ impl Leader {
         (self.last_loss(view)).map_or(GroupTime(0), |it| it + MAX_LIFE + MAX_CLOCK_LEAD)
     }
 
-    /// For a pending letter whose command a lost history may have offered.
+    /// A lost history may have had any command that was signed before this.
+    pub(super) fn date_of_last_loss(&self, view: &LeaderView<'_>) -> WallTime {
+        self.last_loss(view).map_or(WallTime(0), |loss| {
+            // The clocks may have been wrong then or since. Neither date is in the future, or all that is new would be held.
+            let by_clocks_now = view
+                .date
+                .0
+                .saturating_sub(view.time.0.saturating_sub(loss.0));
+            let by_clocks_then =
+                Some(view.state.calendar.date_of(loss)).filter(|it| *it <= view.date);
+            WallTime(by_clocks_now).max(by_clocks_then.unwrap_or_default())
+        })
+    }
+
+    /// For a pending letter that was signed after a loss, but may repeat a command which the lost history offered.
+    pub(super) fn presume_offered(
+        &mut self,
+        session: SessionId,
+        batch: u64,
+        view: &LeaderView<'_>,
+    ) {
+        let is_unoffered = (self.mail.boxes.letters(session))
+            .any(|(it, _)| it.batch == batch && !it.progress.may_have_arrived);
+        if is_unoffered {
+            let may_have_arrived = true;
+            self.take_step(session, batch, Step::Hold { may_have_arrived }, view);
+            if self.ledger.version >= GroupVersion::V3 {
+                self.take_step(session, batch, Step::Presume(()), view);
+            }
+        }
+    }
+
+    /// For a pending letter whose command its vehicle has had from a lost history.
     pub(super) fn mark_as_offered(
         &mut self,
         session: SessionId,

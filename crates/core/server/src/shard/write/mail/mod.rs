@@ -46,6 +46,8 @@ pub(super) struct Postbag {
     feed: Option<Vec<(u64, SessionId)>>,
     /// It is built again once it is this long.
     feed_limit: usize,
+    /// The last of its numbers whose result once had another.
+    last_renumbered: u64,
     entered: BTreeMap<State, u64>,
 }
 
@@ -56,6 +58,7 @@ impl Postbag {
             next_swept: SessionId(0),
             feed: None,
             feed_limit: 0,
+            last_renumbered: 0,
             entered: BTreeMap::new(),
         }
     }
@@ -113,7 +116,7 @@ impl Leader {
             (feed.iter_mut()).for_each(|it| it.push((changed.number, changed.session)));
             (changed.entered.into_iter()).for_each(|it| *entered.entry(it).or_default() += 1);
         });
-        feed.take_if(|it| it.len() > *feed_limit);
+        feed.take_if(|it| it.len() > *feed_limit || matches!(dated.change, Change::HoldAll));
         self.draft_command(Command::Mail(Box::new(dated)));
     }
 
@@ -133,7 +136,8 @@ impl Leader {
 
     pub(super) fn hold_all_mail(&mut self, time: GroupTime, date: WallTime) {
         if self.mail.boxes.totals().pending > 0 {
-            self.draft_mail(Change::HoldAll, time, date);
+            Change::after_a_loss(self.ledger.version)
+                .for_each(|it| self.draft_mail(it, time, date));
         }
     }
 

@@ -1,0 +1,154 @@
+//! The dates with which a sender first signed each command, so that a repeat is a copy of the first.
+//!
+//! A mailbox forgets ids, and a restore may lose them. It can then tell a repeat from a new command only by its dates,
+//! which nobody but the sender still knows. See journal/commands-that-a-restore-lost.md.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use wire::{Command, SessionId};
+use xxhash_rust::xxh3::xxh3_128;
+
+const NEWER: &str = "sent";
+const OLDER: &str = "sent.old";
+/// A hash of the command and the vehicle, and then the two dates.
+const ENTRY_BYTES: usize = 32;
+/// Then the newer file replaces the older. It is enough for one command to each of two million vehicles.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Dates {
+    pub issued_ms: u64,
+    pub expires_ms: u64,
+}
+
+impl Dates {
+    /// To save these withdraws any that were saved before.
+    pub const NONE: Self = Self {
+        issued_ms: 0,
+        expires_ms: 0,
+    };
+}
+
+/// Those of one command, in its sender's folder.
+pub struct FirstDates {
+    folder: PathBuf,
+    fingerprint: u64,
+}
+
+impl FirstDates {
+    pub fn of(command: &Command<'_>, folder: &Path) -> Self {
+        Self {
+            folder: folder.into(),
+            fingerprint: command.fingerprint(),
+        }
+    }
+
+    /// What was last saved for each of these vehicles.
+    pub fn load(&self, sessions: &[SessionId]) -> io::Result<HashMap<SessionId, Dates>> {
+        let wanted = HashMap::<_, _>::from_iter(sessions.iter().map(|it| (self.hash(*it), *it)));
+        let mut found = HashMap::new();
+        // In this order, an entry is found even if another process renames its file meanwhile.
+        for name in [NEWER, OLDER] {
+            let bytes = match fs::read(self.folder.join(name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                read => read?,
+            };
+            for entry in bytes.as_chunks::<ENTRY_BYTES>().0.iter().rev() {
+                if let Some(session) = wanted.get(&entry[..16]) {
+                    let number = |nth: usize| u64::from_le_bytes(entry.as_chunks().0[nth]);
+                    found.entry(*session).or_insert(Dates {
+                        issued_ms: number(2),
+                        expires_ms: number(3),
+                    });
+                }
+            }
+        }
+        found.retain(|_, it| *it != Dates::NONE);
+        Ok(found)
+    }
+
+    /// Call before any server sees the command.
+    pub fn save(&self, sessions: &[SessionId], dates: Dates) -> io::Result<()> {
+        let mut entries = Vec::new();
+        for session in sessions {
+            entries.extend(self.hash(*session));
+            entries.extend(dates.issued_ms.to_le_bytes());
+            entries.extend(dates.expires_ms.to_le_bytes());
+        }
+        let (file, length) = self.lock_the_newer()?;
+        // A full disk may have left part of an entry.
+        file.write_all_at(&entries, length - length % ENTRY_BYTES as u64)?;
+        file.unlock()?;
+        file.sync_data()?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    /// Gives its length too.
+    fn lock_the_newer(&self) -> io::Result<(File, u64)> {
+        let path = self.folder.join(NEWER);
+        loop {
+            let file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(&path)?;
+            file.lock()?;
+            let locked = file.metadata()?;
+            match fs::metadata(&path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                Ok(named) if named.ino() == locked.ino() => match locked.len() {
+                    length @ ..MAX_FILE_BYTES => return Ok((file, length)),
+                    _ => fs::rename(&path, self.folder.join(OLDER))?,
+                },
+                // Whoever had the lock has renamed it.
+                _ => {}
+            }
+        }
+    }
+
+    fn hash(&self, session: SessionId) -> [u8; 16] {
+        xxh3_128(
+            [self.fingerprint, session.0]
+                .map(u64::to_le_bytes)
+                .as_flattened(),
+        )
+        .to_le_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dates_outlast_a_torn_entry_and_a_full_file_and_are_no_other_commands() {
+        let folder = tempfile::tempdir().unwrap();
+        let of = |fingerprint| FirstDates {
+            folder: folder.path().into(),
+            fingerprint,
+        };
+        let dates = |it: SessionId| Dates {
+            issued_ms: it.0,
+            expires_ms: it.0 + 9,
+        };
+        let sessions = [1, 2, 3].map(SessionId);
+        for (session, length) in sessions.into_iter().zip([40, MAX_FILE_BYTES, 32]) {
+            of(7).save(&[session], dates(session)).unwrap();
+            let file = File::options().write(true).open(folder.path().join(NEWER));
+            file.unwrap().set_len(length).unwrap();
+        }
+
+        assert_eq!(
+            of(7).load(&sessions).unwrap(),
+            sessions.map(|it| (it, dates(it))).into()
+        );
+        assert!(of(7).load(&[SessionId(4)]).unwrap().is_empty());
+        assert!(of(8).load(&sessions).unwrap().is_empty());
+    }
+}

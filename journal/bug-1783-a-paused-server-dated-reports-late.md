@@ -1,0 +1,18 @@
+# Bug 1783: a paused server dated reports late
+
+Status: fixed. Found by a tester of bug 1603's fix.
+
+With servers paused for 7 s, `made_ms` was 7.7 to 8.7 s late. It is now under 2 s late. An age counts back from when the leader takes the report, and no server counted a wait in its kernel.
+
+| Where a packet waits | What now measures it |
+|---|---|
+| In the receiver's socket | The kernel's timestamp. That goes by the wall clock, so it is believed only back to when the socket was last seen empty |
+| In the receiver: for credit, a batch, a resend or a split | One rule as each batch leaves, from that same moment. It replaces the rule for resends |
+| In a frame that a paused leader has yet to read | The frame's stamp, but no more than the leader's own stall |
+
+To go by the stamp alone would date reports too early whenever a sender's clock had stood still. To refuse old batches would starve a congested link. To send the time of arrival with each packet needs a new format, and trusts the sender's clock too.
+A frame could bear a stamp from before its sender's own pause, which would count that twice. So no batch goes under a stamp that is over 250 ms old, and the leader takes that much off.
+
+Not counted: a pause that begins in the moment between a frame's making and its writing, or between a packet's judgement and its entry. A report that gave no age still gets no `made_ms`. The cost of the timestamps was not measured.
+
+The tests are `vehicles/paused_servers_date_reports_late.py`, `a_pause_of_the_leader_dates_a_report_neither_late_nor_early` and `a_frame_has_waited_no_longer_than_both_its_stamp_and_a_stall_say`.
