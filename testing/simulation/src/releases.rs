@@ -13,8 +13,13 @@ use server::{LogChange, Outbox, Request};
 use crate::World;
 
 // What earlier releases can read. These are their numbers, and must not follow today's.
-const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23]);
-const MARKS: FormatNumbers<&str> = FormatNumbers(["wrenfield-v2", "wrenfield-v3", "wrenfield-v4"]);
+const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23, 24]);
+const MARKS: FormatNumbers<&str> = FormatNumbers([
+    "wrenfield-v2",
+    "wrenfield-v3",
+    "wrenfield-v4",
+    "wrenfield-v5",
+]);
 // Release 0.1.0's.
 const RAFT_MESSAGE: u8 = 7;
 const KINDS_OF_MESSAGE: u8 = 21;
@@ -38,7 +43,7 @@ impl Releases {
         let is_unfinalised = founded_on < GroupVersion::CURRENT;
         let previous = BTreeSet::from_iter(servers.filter(|_| is_unfinalised));
         Self {
-            previous: founded_on.min(GroupVersion::V2),
+            previous: founded_on.min(GroupVersion::V3),
             installed_previous: previous.clone(),
             started_previous: previous,
             is_unfinalised,

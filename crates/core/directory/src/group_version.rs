@@ -17,12 +17,14 @@ pub enum GroupVersion {
     V1 = 1,
     /// Those of release 0.2.0.
     V2 = 2,
+    /// Those of release 0.3.0.
     V3 = 3,
+    V4 = 4,
 }
 
 /// The numbers by which one kind of container names each group version, in order.
 #[derive(Clone, Copy)]
-pub struct FormatNumbers<N>(pub [N; 3]);
+pub struct FormatNumbers<N>(pub [N; 4]);
 
 #[derive(Clone, Copy)]
 struct Scope {
@@ -48,14 +50,15 @@ thread_local! {
 
 impl GroupVersion {
     /// A new group starts on it. One that an earlier release made stays on its own until its upgrade is finalised.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 
     /// The latest that a server can run, by the release that its status names.
     pub fn latest_known_to(release: &str) -> Self {
         match release {
             "0.1.0" => Self::V1,
             "0.2.0" => Self::V2,
-            _ => Self::V3,
+            "0.3.0" => Self::V3,
+            _ => Self::V4,
         }
     }
 
@@ -146,7 +149,8 @@ impl<N: Copy + PartialEq> FormatNumbers<N> {
 
     /// `None` for a number that this release does not know.
     pub fn version_of(self, number: N) -> Option<GroupVersion> {
-        [GroupVersion::V1, GroupVersion::V2, GroupVersion::V3]
+        use GroupVersion::{V1, V2, V3, V4};
+        [V1, V2, V3, V4]
             .into_iter()
             .find(|&version| self.of(version) == number)
     }
@@ -162,7 +166,7 @@ impl TryFrom<u8> for GroupVersion {
     type Error = String;
 
     fn try_from(number: u8) -> Result<Self, String> {
-        (FormatNumbers([1, 2, 3]).version_of(number))
+        (FormatNumbers([1, 2, 3, 4]).version_of(number))
             .ok_or_else(|| format!("this wrenfield does not know group version {number}"))
     }
 }

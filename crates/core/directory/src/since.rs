@@ -68,6 +68,7 @@ macro_rules! adapters {
 
 adapters!(since_v2, V2);
 adapters!(since_v3, V3);
+adapters!(since_v4, V4);
 
 #[cfg(test)]
 mod tests {
