@@ -1,19 +1,24 @@
 """Runs one job, ends whatever it left running, and prints the CPU seconds that all of it took.
 
 Usage: supervise.py TIMEOUT_S COMMAND... The job's output goes to standard error, and its exit status is ours.
+With WRENFIELD_CI_PAUSES=1, the job's first process is paused now and then, while its children run on.
 """
 
 import contextlib
 import ctypes
 import os
+import random
 import resource
 import signal
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 PR_SET_CHILD_SUBREAPER = 36
+LONGEST_PAUSE_S = 0.3
+MEAN_GAP_S = 2
 
 
 def children() -> Iterator[int]:
@@ -30,6 +35,17 @@ def end_orphans() -> None:
                 for child in children():
                     os.kill(child, signal.SIGKILL)
                 time.sleep(0.05)
+
+
+def pause_at_random(job: int) -> None:
+    """Servers are left alone, since a case may have paused one itself."""
+    with contextlib.suppress(ProcessLookupError):
+        process = os.pidfd_open(job)
+        while True:
+            time.sleep(random.expovariate(1 / MEAN_GAP_S))
+            signal.pidfd_send_signal(process, signal.SIGSTOP)
+            time.sleep(random.uniform(0, LONGEST_PAUSE_S))
+            signal.pidfd_send_signal(process, signal.SIGCONT)
 
 
 def main() -> None:
@@ -51,6 +67,8 @@ def main() -> None:
     for number in signal.SIGALRM, signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
         signal.signal(number, end_job)
     signal.alarm(int(timeout_s))
+    if os.environ.get("WRENFIELD_CI_PAUSES"):
+        threading.Thread(target=pause_at_random, args=[job], daemon=True).start()
     while (ended := os.wait())[0] != job:
         pass
     signal.alarm(0)

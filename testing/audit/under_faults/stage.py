@@ -343,7 +343,7 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         with self.enrolling:
             vans = list(self.world.value["vans"])
             t0 = now()
-            self.insist("enroll", f"van{v}", "--replace")
+            self.insist("enroll", f"van{v}", "--replace", "--yes")
             vans[v] = {**vans[v], "key": vans[v]["key"] + 1, "credentials": self.credentials(v)}
             self.record("replaced", t0=t0, v=v, key=vans[v]["key"])
             self.world.set(vans=vans)
