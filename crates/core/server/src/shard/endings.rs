@@ -60,11 +60,6 @@ impl Replay {
 }
 
 impl Shard {
-    /// A short log has yet to say so itself.
-    pub(super) fn owes_endings(&self, replica: &Replica) -> bool {
-        replica.is_short() || self.state.ledger.owes_endings()
-    }
-
     pub(super) fn repeat_endings(
         &mut self,
         replica: &Replica,

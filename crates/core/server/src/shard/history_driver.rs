@@ -6,6 +6,7 @@ use replication::Replica;
 use super::{
     Shard,
     history::{self, Output, View},
+    serving::Serving,
     state::{Memtable, State},
 };
 use crate::{
@@ -61,7 +62,7 @@ impl Shard {
         self.history
             .tick(&self.reads.silent, &view, &mut self.rng, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
-        if may_propose && !self.owes_endings(replica) {
+        if may_propose && self.serving(replica, cx).has_every_ending() {
             let applied = (&self.state, &self.memtable);
             out.jobs
                 .extend(self.backups.tick(self.id, applied, replica, cx));
@@ -114,9 +115,8 @@ impl Shard {
         self.history.relies_on(server, &self.state, replica)
     }
 
-    /// With fewer than three voters, a commit does not mean three copies.
     fn may_change_manifest(&mut self, replica: &Replica, cx: &Context) -> bool {
-        self.as_leader(replica, cx).is_some() && !replica.is_short()
+        (self.as_leader_if(replica, cx, Serving::commits_durably)).is_some()
     }
 
     /// Sends the messages, drafts the commands, and returns the jobs.

@@ -4,20 +4,21 @@ use std::mem;
 
 use directory::GroupVersion;
 use replication::Replica;
-use types::{ShardRequest, WorkshopRequest, mail::Request};
+use types::ShardRequest;
 
 use super::{
     Shard,
+    call_class::{Class, OnceClosed, Subject},
     confirmation::Awaited,
     history_driver::history_view,
     read::{Read, Wanted},
     state::{Command, Stage},
 };
 use crate::{
-    HistoryRead, Query, QueryKind, Refusal,
+    HistoryRead, Query, Refusal,
     context::Context,
     load::Load,
-    messages::{Call, Onward, RegistrationStep, Reply, RequestBody, Requester, ResponseBody},
+    messages::{Call, Onward, Reply, RequestBody, Requester, ResponseBody},
     rpc::Rpc,
 };
 
@@ -33,11 +34,8 @@ impl Shard {
         load: &mut Load,
     ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
-        if self.must_wait(&body, replica, cx) {
-            return Err(body);
-        }
-        // With fewer than three voters, a leader is there only to repair the shard.
-        let Some((leader, view)) = self.as_leader(replica, cx).filter(|_| !replica.is_short())
+        let class = Class::of(&body);
+        let Some((leader, view)) = self.as_leader_if(replica, cx, |it| it.takes(class.subject))
         else {
             return Err(body);
         };
@@ -46,21 +44,19 @@ impl Shard {
             return Ok(());
         }
         match (view.state.stage, leader.stage.children()) {
-            (Stage::Importing, _) if !is_about_history(&body) => return Err(body),
-            (_, Some(children)) if let Some(id) = id_to_redirect(&body) => {
+            (Stage::Importing, _) if class.subject != Subject::History => return Err(body),
+            (_, Some(children)) if class.once_closed != OnceClosed::Stays => {
+                let id = match (&body, class.once_closed) {
+                    (RequestBody::Call { id, .. }, OnceClosed::Redirected) => *id,
+                    _ => 0,
+                };
                 let reply = Reply::Closed { children };
                 match view.state.stage.children() {
                     Some(_) => rpc.reply(log, requester, id, reply),
                     None => leader.withhold(requester, ResponseBody::Reply { id, reply }),
                 }
                 // That was no answer to such a call, which is told below to try again.
-                if !matches!(
-                    body,
-                    RequestBody::Call {
-                        call: Call::AtShard(_),
-                        ..
-                    }
-                ) {
+                if class.once_closed == OnceClosed::Redirected {
                     return Ok(());
                 }
             }
@@ -253,112 +249,5 @@ impl Shard {
             self.reads.request_read_index(replica, cx.now);
         }
         Ok(())
-    }
-
-    /// Whether the shard may lack a revocation, a new key or an erasure that the request must come after.
-    fn must_wait(&self, body: &RequestBody, replica: &Replica, cx: &Context) -> bool {
-        let reinstates = matches!(
-            body,
-            RequestBody::Call {
-                call: Call::Reinstate(_),
-                ..
-            }
-        );
-        // It may have lost its `Close`, and then the request is for its children.
-        let may_have_closed = || {
-            matches!(self.state.stage, Stage::Open { .. })
-                && cx.layout().ready_children(self.id).is_some()
-        };
-        self.is_unconfirmed(cx) && !is_about_history(body) && !reinstates
-            || self.state.stage.children().is_none()
-                && self.is_taking_stock(cx)
-                && brings_reports(body)
-            || cx.directory().has_a_lost_historys_keys() && is_for_vehicles_or_readers(body)
-            || self.owes_endings(replica)
-                && (is_for_vehicles_or_readers(body)
-                    || changes_a_key(body)
-                    || !is_about_history(body) && may_have_closed())
-    }
-}
-
-fn brings_reports(body: &RequestBody) -> bool {
-    match body {
-        RequestBody::Verdicts(_) => true,
-        RequestBody::Call { call, .. } => {
-            matches!(call, Call::AtShard(it) if matches!(**it, ShardRequest::Gateway(_)))
-        }
-    }
-}
-
-fn changes_a_key(body: &RequestBody) -> bool {
-    let RequestBody::Call { call, .. } = body else {
-        return false;
-    };
-    matches!(
-        call,
-        Call::Revoke { .. } | Call::ReplaceKey { .. } | Call::Register(_) | Call::Reinstate(_)
-    )
-}
-
-/// A shard answers these even before it opens, so that it can be repaired and moved.
-fn is_about_history(body: &RequestBody) -> bool {
-    let RequestBody::Call { call, .. } = body else {
-        return false;
-    };
-    matches!(
-        call,
-        Call::Inventory(_)
-            | Call::Transferred { .. }
-            | Call::Flush
-            | Call::Compact { .. }
-            | Call::MarkHistoryLost
-    )
-}
-
-fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
-    match body {
-        RequestBody::Verdicts(_) => true,
-        RequestBody::Call { call, .. } => match call {
-            Call::Query(query) => !matches!(query.kind(), QueryKind::Session | QueryKind::Admin),
-            Call::GrantNonces
-            | Call::Inherited(_)
-            | Call::Onward(_)
-            | Call::AtShard(_)
-            | Call::Mail(_) => true,
-            _ => false,
-        },
-    }
-}
-
-/// If it concerns the sessions or their keys, a closed shard sends it to its children, in a reply with this id.
-fn id_to_redirect(body: &RequestBody) -> Option<u64> {
-    match body {
-        RequestBody::Verdicts(_) => Some(0),
-        // As for packets, the caller only learns where to send the next. It must not take one child's answer for the whole.
-        RequestBody::Call {
-            call: Call::AtShard(request),
-            ..
-        } => match **request {
-            // A root goes on counting after it has closed.
-            ShardRequest::Workshop(WorkshopRequest::Count { .. }) => None,
-            _ => Some(0),
-        },
-        RequestBody::Call { id, call, .. } => matches!(
-            call,
-            Call::Ping
-                | Call::Rekey { .. }
-                | Call::ReachSeries(_)
-                | Call::Register(
-                    RegistrationStep::Reserve(_)
-                        | RegistrationStep::Check { .. }
-                        | RegistrationStep::Commit { .. }
-                )
-                | Call::Reinstate(_)
-                | Call::ReplaceKey { .. }
-                | Call::Revoke { .. }
-                | Call::ClearAlarms(_)
-                | Call::Mail(Request::Send(_) | Request::Act { .. })
-        )
-        .then_some(*id),
     }
 }

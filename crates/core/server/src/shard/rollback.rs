@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use replication::Replica;
 
-use super::{Shard, footprints};
+use super::{Shard, footprints, serving::Serving};
 use crate::{Footprinted, Job, Rank, Traces, context::Context, time::Era};
 
 /// `status` says so once the store has kept a shard waiting for this long.
@@ -30,14 +30,6 @@ pub(super) struct RollbackCheck {
     found: Option<Traces>,
 }
 
-/// What the check lets a leader do.
-#[derive(PartialEq)]
-pub(super) enum Clearance {
-    Nothing,
-    BeginTheEra,
-    Everything,
-}
-
 impl RollbackCheck {
     /// A failure shows nothing, and takes nothing back.
     pub fn on_found(&mut self, found: Result<Traces, String>) {
@@ -48,10 +40,10 @@ impl RollbackCheck {
 impl Shard {
     /// Call while leading.
     pub(super) fn tick_rollback_check(&mut self, replica: &Replica, cx: &Context) -> Option<Job> {
-        match self.clearance(replica, cx) {
-            Clearance::Nothing => {}
-            Clearance::BeginTheEra => return None,
-            Clearance::Everything => {
+        match self.held_by_the_store(replica, cx) {
+            Some(Serving::AwaitingTheStore) => {}
+            Some(_) => return None,
+            None => {
                 self.rollback.waiting_since = None;
                 return None;
             }
@@ -75,22 +67,23 @@ impl Shard {
         }
     }
 
+    /// The state in which the check holds a leader, if it does.
     #[inline]
-    pub(super) fn clearance(&self, replica: &Replica, cx: &Context) -> Clearance {
+    pub(super) fn held_by_the_store(&self, replica: &Replica, cx: &Context) -> Option<Serving> {
         if self.is_in_doubt(replica, cx) {
             let era = self.state.ledger.era;
             let is_drafted = self.leader.as_ref().is_some_and(|it| it.ledger.era != era);
             match is_drafted || self.rollback.found.is_none() || self.is_behind(replica, cx) {
-                true => Clearance::Nothing,
-                false => Clearance::BeginTheEra,
+                true => Some(Serving::AwaitingTheStore),
+                false => Some(Serving::BeginningTheEra),
             }
         } else if self.owes_a_footprint(replica, cx)
             || self.was_restored(replica, cx)
             || self.may_have_been_restored(replica, cx)
         {
-            Clearance::Nothing
+            Some(Serving::AwaitingTheStore)
         } else {
-            Clearance::Everything
+            None
         }
     }
 

@@ -4,6 +4,7 @@ use replication::Replica;
 
 use super::{
     Shard,
+    serving::Serving,
     state::{Command, ledger::TargetConfiguration},
 };
 use crate::{
@@ -40,8 +41,7 @@ impl Shard {
         self.tick_split(replica, cx, rpc);
         self.tick_history(replica, cx, rpc, out);
         if !self.is_importing()
-            && let Some((leader, view)) = self.as_leader(replica, cx)
-            && !replica.is_short()
+            && let Some((leader, view)) = self.as_leader_if(replica, cx, Serving::commits_durably)
         {
             leader.update_admission(&view);
             if leader.probes.is_due(view.time) {

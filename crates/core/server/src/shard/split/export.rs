@@ -14,6 +14,7 @@ use crate::{
     rpc::Rpc,
     shard::{
         Shard,
+        serving::Serving,
         state::{Stage, stage::Handover},
     },
 };
@@ -57,7 +58,7 @@ impl Shard {
     /// it has repeated its [endings](crate::shard::endings). A shard closes a second time only to replace a child that the root has abandoned.
     pub(in crate::shard) fn close_due(
         &mut self,
-        replica: &Replica,
+        serving: Serving,
         cx: &Context,
     ) -> Option<([Child; 2], u64)> {
         let leader = self.leader.as_ref()?;
@@ -70,7 +71,7 @@ impl Shard {
         let is_due = match leader.stage {
             _ if leader.stage != self.state.stage => false,
             Stage::Importing => false,
-            Stage::Open { .. } => (may_have_closed || are_waiting) && !self.owes_endings(replica),
+            Stage::Open { .. } => (may_have_closed || are_waiting) && serving.has_every_ending(),
             Stage::Closed {
                 children: named, ..
             } => {
