@@ -7,7 +7,7 @@ A restore from the snapshots and one later disk often lost that report. The comm
 
 A later backup in the store did the same, with no later disk at all.
 
-`end_of_agreement`, in `server/src/restore/sources.rs`, takes a snapshot's entry only if it can show that the base has it.
+`end_of_agreement`, in `restore/src/sources.rs`, takes a snapshot's entry only if it can show that the base has it.
 A server saves its commit index lazily, the base has a later term, and the base's log no longer has the entry, so nothing showed that.
 
 Two rules came first:

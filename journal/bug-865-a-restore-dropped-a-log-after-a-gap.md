@@ -4,7 +4,7 @@ Status: fixed. [Bug 1444](bug-1444-a-restore-drops-commands-after-a-gap.md) was 
 
 **Cause.** A running server flushed after its `shards/` was copied, and before its `log/` was. That log began after its checkpoint ended, and gave no entries. At first it was not even called damage.
 
-**Fix.** Such a log is a *tail*, in `server/src/restore/tails.rs`. The disk is named, and the tail's revocations, replaced keys and erasures are taken. So are its reports:
+**Fix.** Such a log is a *tail*, in `restore/src/tails.rs`. The disk is named, and the tail's revocations, replaced keys and erasures are taken. So are its reports:
 
 | The tail's entries | What the restore does |
 |---|---|

@@ -10,7 +10,7 @@ Booting could destroy that evidence (bug 343), and a rehearsal shared the real r
 There is one restore. It reads *sources*, and founds a group with its own id, secret, certificates and folder in the store. A source is a store (`--from`) or a stopped server's data directory (`--disk`). **No old disk is ever booted or written.**
 
 1. **Survey.** Read each shard's backup, and replay each disk's checkpoint and log into the same form. A disk that a server has locked is refused, and so is one of another group.
-2. **Choose each shard's base,** by a pure function (`server/src/restore/sources.rs`). Drop every source whose last drafted entry is in another that is longer. Of the rest, take the one that Raft would elect. Raft's own empty entries count only in that second step, since snapshots that serve nobody still hold elections.
+2. **Choose each shard's base,** by a pure function (`restore/src/sources.rs`). Drop every source whose last drafted entry is in another that is longer. Of the rest, take the one that Raft would elect. Raft's own empty entries count only in that second step, since snapshots that serve nobody still hold elections.
 3. **Nothing goes back behind any source.** The base has all that its ancestors had. A source that *forked* from it gives its revocations, ended keys and erasures, and its dates since the fork become a lost span. So a wrong choice between two forks costs reports, which are then refused, and never an answer.
 4. **Disks fill in what was not archived.** Each disk offers its segments and its log as ranges of positions, up to where it leaves the base's line: its last entry that is known to be committed, or the first blackout or cut that the two do not share.
    For each of the base's local segments, the ranges are tiled, and the reports are written again as objects of the new group, without the erased ones. A part is rebuilt from parity if need be. What no disk has is lost history, which is listed before consent and refused to readers.

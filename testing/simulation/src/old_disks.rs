@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use directory::ServerId;
-use server::restore::OnDisks;
+use restore::OnDisks;
 use storage::restore::StoppedDisk;
 use wire::ShardId;
 

@@ -1,7 +1,5 @@
 //! A founding directory, for tests of one server's parts.
 
-use std::time::Duration;
-
 use directory::{
     Addresses, Directory, Layout, Member, Restoration, ServerId, Signed, Site, SiteId,
 };
@@ -9,8 +7,6 @@ use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds, SeriesSecret}
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use wire::{KeyId, RootKey, Secret};
-
-use crate::context::{Context, Gossip};
 
 pub fn rng() -> ChaCha12Rng {
     ChaCha12Rng::seed_from_u64(0)
@@ -79,7 +75,12 @@ pub fn founding() -> Directory {
 }
 
 /// Of server 1, which has just started.
-pub fn context() -> Context {
+#[cfg(test)]
+pub(crate) fn context() -> crate::context::Context {
+    use std::time::Duration;
+
+    use crate::context::{Context, Gossip};
+
     let gossip = Gossip::new(founding(), None, Vec::new());
     Context::new(ServerId(1), 0, Duration::MAX, gossip, Duration::ZERO)
 }

@@ -42,7 +42,7 @@ const YEAR: Duration = Duration::from_secs(365 * 86_400);
 /// Named by the time at which it began, plus up to [`MAX_CLOCK_ERROR`] at random. Two eras can begin at the
 /// same group time, and a shard that took them for one would keep its keys through the gap between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Era(pub u64);
+pub struct Era(pub u64);
 
 /// A reading of the clock. It has nanoseconds so that rounding cannot ratchet the group forward.
 #[derive(Clone, Copy, Serialize, Deserialize)]

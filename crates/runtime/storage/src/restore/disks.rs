@@ -9,11 +9,9 @@ use std::{
 
 use directory::{Description, LogId, PieceId, ServerId};
 use host::fs::File;
+use restore::{OnDisks, Replayed, Tail};
 use segments::{CheckedPiece, Source};
-use server::{
-    GroupRecord, SavedDirectory, is_readable_checkpoint,
-    restore::{OnDisks, Replayed, Tail},
-};
+use server::{GroupRecord, SavedDirectory, is_readable_checkpoint};
 use wire::ShardId;
 
 use crate::{

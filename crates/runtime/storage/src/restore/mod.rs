@@ -1,4 +1,4 @@
-//! The parts of a restore that touch a store or a disk. [`server::restore`] decides the rest.
+//! The parts of a restore that touch a store or a disk. [`restore`] decides the rest.
 
 mod damaged;
 mod disks;
@@ -16,11 +16,9 @@ use std::{
 use archive::{Error, Store};
 use directory::{LogId, Object, PieceId, Pieces, Roots, Segment};
 use keys::{ClockOffset, WallTime};
+use restore::{EarlierCounts, Refill, Salvage};
 use segments::{create_folder, sync_folder};
-use server::{
-    Backup, Checkpoint,
-    restore::{EarlierCounts, Refill, Salvage},
-};
+use server::{Backup, Checkpoint};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -14,11 +14,9 @@ use directory::{
     ServerId,
 };
 use keys::GroupTime;
+use restore::{EarlierCounts, Holding, PartToRead, Place, Refill, Salvage, numbers_kept};
 use segments::{FIRST_KEY, Part, Source, Writer};
-use server::{
-    reports_in,
-    restore::{EarlierCounts, Holding, PartToRead, Place, Refill, Salvage, numbers_kept},
-};
+use server::reports_in;
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 

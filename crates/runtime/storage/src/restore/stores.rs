@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use archive::{Error, Store};
 use directory::Object;
-use server::restore::Salvage;
+use restore::Salvage;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{COPY_PAUSES_MS, new_upload};

@@ -17,11 +17,9 @@ use directory::{
     SegmentId, ServerId,
 };
 use keys::{GroupTime, SeriesRank, StoreCertificate};
+use restore::{Outline, Place, Refill, Unlisted};
 use segments::{FIRST_KEY, Part, Source};
-use server::{
-    Backup,
-    restore::{Outline, Place, Refill, Unlisted},
-};
+use server::Backup;
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -18,7 +18,7 @@ const MAX_LISTED: usize = Flagged::MAX_LISTED;
 const MAX_EXAMPLES: usize = 3;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Alarms {
+pub struct Alarms {
     listed: BTreeMap<SessionId, Raised>,
     /// The latest `heard_by` among those that there was no room for.
     overflow: Option<GroupTime>,
@@ -27,7 +27,7 @@ pub(crate) struct Alarms {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Raised {
+pub struct Raised {
     pub alarm: Alarm,
     /// The reports that the shard still had of the session end here, so only a later loss can have taken the others.
     pub heard_by: GroupTime,

@@ -25,7 +25,7 @@ use super::{
 /// Each session, and how many reports it inherited.
 type Sessions = BTreeMap<SessionId, (Session, u64)>;
 
-pub(crate) struct Bridged {
+pub struct Bridged {
     pub checkpoint: Checkpoint,
     /// The entries as they were applied, and the positions at which they have every report.
     pub entries: Vec<Bytes>,
@@ -36,14 +36,14 @@ pub(crate) struct Bridged {
 
 /// Where entries may be missing, among some that come after a checkpoint.
 #[derive(PartialEq)]
-pub(crate) enum Lacking {
+pub enum Lacking {
     Nothing,
     Before,
     Anywhere,
 }
 
 /// There must be some `entries`.
-pub(crate) fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacking) -> Bridged {
+pub fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacking) -> Bridged {
     let mut state = State::at(checkpoint);
     let mut sessions = sessions_in(checkpoint);
     let records = |entry| Records::of(entry).expect("it is readable");
@@ -117,7 +117,7 @@ pub(crate) fn bridge(checkpoint: &Checkpoint, entries: &[&Bytes], lacking: Lacki
 }
 
 /// Whether the entry saves something for a vehicle or a sender. Only an open shard drafts such a one.
-pub(crate) fn saves_anything(entry: &Bytes) -> bool {
+pub fn saves_anything(entry: &Bytes) -> bool {
     let mut records = Records::of(entry).expect("it is readable");
     let erases = (records.clone().commands()).any(|it| matches!(it, Command::Erase { .. }));
     records.any(|record| match record {
@@ -136,10 +136,7 @@ pub(crate) fn saves_anything(entry: &Bytes) -> bool {
 
 /// Has `checkpoint` count each session's reports up to one with that number and position. Only their segment is left, so
 /// nothing else is known of their time, and the sessions' running hashes lack them.
-pub(crate) fn count_up_to(
-    checkpoint: &Checkpoint,
-    last: &[(SessionId, (u64, GroupTime))],
-) -> Checkpoint {
+pub fn count_up_to(checkpoint: &Checkpoint, last: &[(SessionId, (u64, GroupTime))]) -> Checkpoint {
     let (mut state, mut sessions) = (State::at(checkpoint), sessions_in(checkpoint));
     let known_until = state.time;
     for &(id, (seq, position)) in last {
@@ -162,7 +159,7 @@ pub(crate) fn count_up_to(
     }
 }
 
-pub(crate) fn sessions_in(checkpoint: &Checkpoint) -> Sessions {
+pub fn sessions_in(checkpoint: &Checkpoint) -> Sessions {
     let decode = |row| {
         let (id, inherited) = (
             session_snapshot::id_in(row),
@@ -173,7 +170,7 @@ pub(crate) fn sessions_in(checkpoint: &Checkpoint) -> Sessions {
     checkpoint.sessions.rows().map(decode).collect()
 }
 
-pub(crate) fn rows_of(sessions: Sessions) -> impl Iterator<Item = Row> {
+pub fn rows_of(sessions: Sessions) -> impl Iterator<Item = Row> {
     sessions.into_iter().map(|(id, (session, inherited))| {
         let mut row: Row = [0; _];
         session_snapshot::encode(id, &session, inherited, &mut row);

@@ -18,7 +18,7 @@ const MAX_STEPS: usize = 1 << 16;
 const MAX_BLACKOUTS: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Calendar {
+pub struct Calendar {
     /// Each offset after the first, which is 0, with the position of the first entry to have it.
     steps: Vec<(GroupTime, ClockOffset)>,
     /// Spans of group time that nobody measured: each leads up to the first entry of an era.

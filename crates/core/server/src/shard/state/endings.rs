@@ -9,7 +9,7 @@ use super::Session;
 
 /// Where a record comes from.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Witness {
+pub enum Witness {
     /// It is genuine, and of our own line. If it has had fewer keys, it is older.
     Backup,
     /// It has gone its own way, so it may be later with fewer keys. It can end a key, but a key that it gives may be a thief's.
@@ -20,7 +20,7 @@ pub(crate) enum Witness {
 
 /// What a session lacks.
 #[derive(Debug, Default, PartialEq)]
-pub(crate) struct Owed {
+pub struct Owed {
     /// How many times to give it the record's key. Each counts, or its later records would seem older than that one.
     pub keys: u8,
     /// It follows those.

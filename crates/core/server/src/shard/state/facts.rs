@@ -179,7 +179,7 @@ fn of_session(id: SessionId, session: Session, facts: &mut Vec<Fact>) {
     }
 }
 
-pub(crate) fn of_mailbox(id: SessionId, all: &Mailboxes) -> Vec<Fact> {
+pub fn of_mailbox(id: SessionId, all: &Mailboxes) -> Vec<Fact> {
     let mut facts = Vec::new();
     let Some(Mailbox {
         spent,

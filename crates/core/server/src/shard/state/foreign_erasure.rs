@@ -8,7 +8,7 @@ use types::mail;
 use super::{State, mail::Letter, mail_erasure::MailBound};
 
 #[derive(Clone, PartialEq)]
-pub(crate) struct ForeignErasure {
+pub struct ForeignErasure {
     pub erasure: Erasure,
     /// As in `erasure`, but with the reports that it meant in that shard's children.
     pub below: u64,
@@ -32,7 +32,7 @@ pub(crate) struct ForeignErasure {
 
 /// Whether it also means earlier reports that only our history has.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Reach {
+pub enum Reach {
     OnlyItsNumbers,
     All,
     /// It does if it took all that the two had when they parted, at this position.

@@ -20,7 +20,7 @@ const STOP_BYTES: u64 = 80;
 const MARK: u64 = 0xff << 32;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Stop {
+pub struct Stop {
     pub at: Position,
     /// The second in which its last report was saved.
     pub time: GroupTime,
@@ -35,7 +35,7 @@ pub(crate) struct Stop {
 
 /// By session, and by what it had for a key.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Stops(BTreeMap<(SessionId, u64), Stop>);
+pub struct Stops(BTreeMap<(SessionId, u64), Stop>);
 
 impl Stops {
     pub fn one(session: SessionId, key: Fingerprint, stop: Stop) -> Self {

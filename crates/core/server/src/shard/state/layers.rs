@@ -104,7 +104,7 @@ impl SessionSnapshot {
         Self::of(Layer::new(rows, lines.into()))
     }
 
-    pub(crate) fn from_rows(rows: impl Iterator<Item = Row>, names: Names) -> Self {
+    pub fn from_rows(rows: impl Iterator<Item = Row>, names: Names) -> Self {
         Self::new(Vec::from_iter(rows).into_flattened().into(), names)
     }
 
@@ -135,7 +135,7 @@ impl SessionSnapshot {
     }
 
     #[inline]
-    pub(crate) fn get(&self, id: SessionId) -> Option<&Row> {
+    pub fn get(&self, id: SessionId) -> Option<&Row> {
         self.changed.get(id).or_else(|| self.base.get(id))
     }
 
@@ -147,7 +147,7 @@ impl SessionSnapshot {
         }
     }
 
-    pub(crate) fn name(&self, id: SessionId) -> Option<&str> {
+    pub fn name(&self, id: SessionId) -> Option<&str> {
         let line = (self.base.names.get(id)).or_else(|| self.changed.names.get(id))?;
         Some(names_encoding::parse(line).0)
     }
@@ -163,7 +163,7 @@ impl SessionSnapshot {
     }
 
     /// In order of id.
-    pub(crate) fn names(&self) -> impl Iterator<Item = (SessionId, &str)> {
+    pub fn names(&self) -> impl Iterator<Item = (SessionId, &str)> {
         self.lines()
             .map(|(id, line)| (id, names_encoding::parse(line).0))
     }

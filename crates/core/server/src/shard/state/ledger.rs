@@ -28,7 +28,7 @@ const MAX_REKEYS_A_PERIOD: u8 = 200;
 const COMPACTIONS_REMEMBERED: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Ledger {
+pub struct Ledger {
     /// No key of another series or step is accepted, but for the grace that only a leader's memory holds.
     /// A series after the first is known by its signed key, which a stolen leader cannot make up.
     series: Option<SignedHandshakeKey>,
@@ -83,20 +83,20 @@ pub(crate) struct Ledger {
 
 /// The copy of the disks that a log went on from. A rehearsal that is restored again is still on the same one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct ColdCopy {
+pub struct ColdCopy {
     pub taken_in: directory::HistoryRank,
     /// No report that it lacked is from before this.
     pub until: GroupTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TargetConfiguration {
+pub struct TargetConfiguration {
     pub revision: u32,
     pub target: [ServerId; REPLICAS],
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub enum Command {
     /// `id` names the operator's command that asked for it.
     Rekey {
         id: u64,
@@ -427,7 +427,7 @@ impl Ledger {
 
 /// What a receiver needs, besides the time, to name a shard's epoch to a vehicle.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeyStep {
+pub struct KeyStep {
     pub series: u16,
     pub step: u16,
 }

@@ -15,7 +15,7 @@ use super::State;
 
 /// For each part, from the first position that is lost to the last. They never shrink, even if the reports are salvaged.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct LostParts([Range<GroupTime>; PARTS]);
+pub struct LostParts([Range<GroupTime>; PARTS]);
 
 impl LostParts {
     pub fn is_empty(&self) -> bool {

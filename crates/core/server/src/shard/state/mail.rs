@@ -37,7 +37,7 @@ const PAGE_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Part")]
-pub(crate) struct Mailboxes {
+pub struct Mailboxes {
     /// By the number of the change that accepted each.
     batches: BTreeMap<u64, Batch>,
     mailboxes: BTreeMap<SessionId, Arc<Mailbox>>,
@@ -55,7 +55,7 @@ pub(crate) struct Mailboxes {
 
 /// Some mailboxes, as [`Mailboxes`] encodes them. Its counts are not to be believed.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Part {
+pub struct Part {
     batches: BTreeMap<u64, Batch>,
     mailboxes: BTreeMap<SessionId, Arc<Mailbox>>,
     last_change: u64,
@@ -67,7 +67,7 @@ pub(crate) struct Part {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub struct Batch {
     pub heading: Arc<Heading>,
     /// Emptied once no letter is pending.
     pub payload: Bytes,
@@ -78,7 +78,7 @@ pub(crate) struct Batch {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Mailbox {
+pub struct Mailbox {
     /// In the order that they were accepted.
     pub letters: Vec<Letter>,
     /// The latest dates of issue and of expiry among the letters that it has forgotten.
@@ -92,7 +92,7 @@ pub(crate) struct Mailbox {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Letter {
+pub struct Letter {
     pub batch: u64,
     /// The number of its last change.
     pub change: u64,
@@ -111,14 +111,14 @@ pub(crate) struct Letter {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Dated {
+pub struct Dated {
     pub time: GroupTime,
     pub date: WallTime,
     pub change: Change,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub enum Change {
     Accept(Sending),
     /// Of the letter from this batch.
     Step(SessionId, u64, Step),
@@ -153,7 +153,7 @@ pub(crate) enum Change {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Step {
+pub enum Step {
     Offer,
     Receipt(Handled, Bytes),
     /// With the state that it takes if it has never been offered.
@@ -171,7 +171,7 @@ pub(crate) enum Step {
 }
 
 /// A letter that has just changed, for the leader's feed and counters.
-pub(crate) struct Changed {
+pub struct Changed {
     pub number: u64,
     pub session: SessionId,
     /// `None` if it is in the state that it was.

@@ -9,7 +9,7 @@ use super::mail::{Change, Letter, Mailboxes, Step};
 
 /// Dates can go back, so a date alone would take in letters from after the erasure.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct MailBound {
+pub struct MailBound {
     pub before: WallTime,
     /// When the erasure first came.
     pub until: GroupTime,

@@ -14,7 +14,7 @@ pub(crate) const ANY_SENDER: &str = "";
 const MAX_FORGETTINGS: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Marks {
+pub struct Marks {
     /// For each sender, oldest first. None is kept once a later result has been forgotten after it.
     results: BTreeMap<String, Vec<Forgetting>>,
     /// Settings that were sent to many vehicles and replaced. One entry stands for that id in all their mailboxes.
@@ -22,13 +22,13 @@ pub(crate) struct Marks {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Rollout {
+pub struct Rollout {
     pub first_issued: WallTime,
     pub expires: WallTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Forgetting {
+pub struct Forgetting {
     /// The number of the change that forgot the result.
     pub at: u64,
     /// The result's place in the feed.

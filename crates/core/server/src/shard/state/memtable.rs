@@ -40,7 +40,7 @@ struct Writing {
     session_snapshot: PendingSnapshot,
 }
 
-pub(crate) struct Memtable {
+pub struct Memtable {
     flush_at_bytes: usize,
     entries: VecDeque<Bytes>,
     /// As it was before those entries.

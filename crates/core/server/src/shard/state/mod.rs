@@ -11,11 +11,11 @@ mod chains;
 mod checkpoint;
 pub mod compression;
 mod contents;
-pub(crate) mod endings;
+pub mod endings;
 pub mod entry;
 pub mod facts;
 mod flush;
-pub(crate) mod foreign_erasure;
+pub mod foreign_erasure;
 pub mod gateway_stops;
 pub mod index;
 mod layers;
@@ -23,7 +23,7 @@ pub mod ledger;
 mod losses;
 pub mod lost_parts;
 pub mod mail;
-pub(crate) mod mail_erasure;
+pub mod mail_erasure;
 pub mod mail_marks;
 pub mod memtable;
 mod merge;
@@ -73,13 +73,12 @@ pub use self::{
 };
 pub(crate) use self::{
     index::Index,
-    ledger::{Command, KeyStep, Ledger},
-    memtable::Memtable,
+    ledger::{KeyStep, Ledger},
     numbering::Numbering,
     run::Run,
-    stage::Stage,
     unknown::Unknown,
 };
+pub use self::{ledger::Command, memtable::Memtable, stage::Stage};
 use crate::{Gap, Summary, encoding};
 
 /// They cover the session snapshot too.
@@ -90,7 +89,7 @@ const FORMATS: FormatNumbers<u8> = FormatNumbers([22, 23, 24, 25]);
 const MAX_COUNT: u64 = 1 << 62;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct State {
+pub struct State {
     pub stage: Stage,
     pub ledger: Ledger,
     /// The time of the latest entry.
@@ -113,7 +112,7 @@ pub(crate) struct State {
 }
 
 #[derive(Default)]
-pub(crate) struct Effects {
+pub struct Effects {
     pub flush: bool,
     /// Even if there are no reports to flush.
     pub checkpoint: bool,
@@ -404,7 +403,7 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
 }
 
 /// Whether a peer's entry, once decompressed, can be read to its end and has its records in order.
-pub(crate) fn is_readable(entry: &[u8]) -> bool {
+pub fn is_readable(entry: &[u8]) -> bool {
     Records::of(entry).is_some_and(|mut records| {
         // Commands have no session, so they come first.
         records.by_ref().map(|it| it.session()).is_sorted() && records.rest.is_empty()

@@ -12,7 +12,7 @@ use wire::SessionId;
 const MAX_NOTED: usize = 8192;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct NewKeys(BTreeMap<SessionId, GroupTime>);
+pub struct NewKeys(BTreeMap<SessionId, GroupTime>);
 
 impl NewKeys {
     pub fn note(&mut self, session: SessionId, at: GroupTime) {

@@ -32,7 +32,7 @@ use crate::Flush;
 
 /// The furthest that any of some erasures goes in each session's reports, and how far each goes in its mail.
 #[derive(Clone)]
-pub(crate) struct Erased {
+pub struct Erased {
     bounds: BTreeMap<SessionId, (u64, Vec<MailBound>)>,
     /// They are in entries that the state has taken, so it may have mail from after them.
     are_in_its_log: bool,
@@ -54,7 +54,7 @@ impl FromIterator<(SessionId, u64, MailBound)> for Erased {
 }
 
 /// A shard that is being restored.
-pub(crate) struct Restored {
+pub struct Restored {
     state: State,
     /// It has the sessions. Its other fields are made at the end.
     checkpoint: Checkpoint,
@@ -66,7 +66,7 @@ pub(crate) struct Restored {
     pub erasures_taken: Vec<Erased>,
     /// These are yet to be [taken](Self::erase_as), since only its reports can tell how far each goes.
     pub foreign_erasures: Vec<ForeignErasure>,
-    /// As in [`Refill::outnumbered`](crate::restore::Refill::outnumbered).
+    /// As in the `restore` crate's `Refill::outnumbered`.
     pub outnumbered: Vec<(KeyRecord, GroupTime)>,
     /// For a child that is made from a closed parent: a position that is no later than the split.
     split_at: Option<GroupTime>,

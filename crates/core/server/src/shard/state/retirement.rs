@@ -16,7 +16,7 @@ const STEP_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_TIME_MISSED_MS: i64 = 60_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Retirement {
+pub struct Retirement {
     steps_left: u16,
     last_step: GroupTime,
     /// How far the date was ahead of group time before the blackout. Time that was missed adds to that.

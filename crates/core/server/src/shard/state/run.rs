@@ -12,7 +12,7 @@ const HAS_MAKING: u64 = 2048;
 
 /// Each report follows its length, and then perhaps the two fields of its making, as varints.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Run<'a>(#[serde(serialize_with = "as_bytes")] pub &'a [u8]);
+pub struct Run<'a>(#[serde(serialize_with = "as_bytes")] pub &'a [u8]);
 
 fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)

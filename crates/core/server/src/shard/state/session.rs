@@ -16,7 +16,7 @@ use crate::Summary;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 // Without padding it fits one cache line of a leader's table, together with its id and a link.
 #[repr(Rust, packed)]
-pub(crate) struct Session {
+pub struct Session {
     pub position: Position,
     /// Of the only ticket that it accepts, and the low bits of where it stood when that was first used.
     pub generation: PackedGeneration,
@@ -34,7 +34,7 @@ pub(crate) struct Session {
 /// Its 52 bits, in seven bytes and not eight. The other four count how often its key serial has gone round, and stop
 /// at 15, so that no number of new keys can pass for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct PackedGeneration(pub [u8; 7]);
+pub struct PackedGeneration(pub [u8; 7]);
 
 impl PackedGeneration {
     fn set(&mut self, generation: Generation) {

@@ -15,7 +15,7 @@ pub(super) const MAX_SPENT_IDS: usize = 1024;
 pub(super) const SPENT_ID_BYTES: u64 = 28;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SpentIds {
+pub struct SpentIds {
     /// Oldest first.
     ids: Vec<Spent>,
     /// For each fate, the latest `until` among the ids that were pushed out before it.
@@ -25,14 +25,14 @@ pub(crate) struct SpentIds {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Spent {
+pub struct Spent {
     pub id: CommandId,
     pub until: WallTime,
     pub fate: Fate,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Fate {
+pub enum Fate {
     /// The vehicle has done it, or rejected it.
     Answered,
     /// The vehicle may have it, and has given no result.

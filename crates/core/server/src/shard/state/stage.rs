@@ -12,7 +12,7 @@ use super::{Command, Ledger, calendar::Calendar};
 
 /// A root begins `Open`, and a child `Importing`. Only the shard's own log moves it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Stage {
+pub enum Stage {
     /// It has yet to get all its sessions from its parent, and so answers for none.
     Importing,
     Open {
@@ -34,7 +34,7 @@ pub(crate) enum Stage {
 /// All that a child takes from its parent, apart from sessions. With it the child's log goes on as the parent's would
 /// have, so a blackout or a new series since then is noticed in the usual way.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Handover {
+pub struct Handover {
     pub parent: ShardId,
     pub bucket: Bucket,
     pub ledger: Ledger,

@@ -17,7 +17,7 @@ pub(super) const EXACT_FLUSHES: u64 = 8192;
 
 /// An *end* is the millisecond after a report's.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Timeline {
+pub struct Timeline {
     pub expired_flushes: u64,
     /// The end of the last report that has expired.
     pub starts: GroupTime,

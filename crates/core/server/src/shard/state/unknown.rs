@@ -17,7 +17,7 @@ const SLOWEST_CLOCKS: Duration = Duration::from_secs(30 * 86_400);
 
 /// From a backup or a cold copy until the shard went on from it.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Unknown {
+pub struct Unknown {
     /// Those of the lost flush that stands for the reports. A restore in place makes none, so its span has only dates.
     pub positions: Range<GroupTime>,
     /// The dates that come after those. A restore from the archive is dated by the operator's clock, which may be slow.

@@ -15,7 +15,7 @@ const KEPT_AT_LEAST: Duration = Duration::from_secs(90 * 24 * 3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Workshops {
+pub struct Workshops {
     /// By session, and then in the order in which they were made.
     replacements: Vec<Replacement>,
     /// The keys that count against each workshop's limit, and since when.
@@ -23,7 +23,7 @@ pub(crate) struct Workshops {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum WorkshopChange {
+pub enum WorkshopChange {
     /// One that is on record already can only become undone.
     Record(Replacement),
     Count {

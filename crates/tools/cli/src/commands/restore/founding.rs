@@ -10,10 +10,8 @@ use anyhow::{Context, ensure};
 use api::WallTime;
 use authority::{Authority, Bootstrap, Draft, OldAuthority, Paths, Plan};
 use directory::{Archive, Directory, Layout, Region, ServerId, Site};
-use server::{
-    GroupRecord,
-    restore::{self, RestoreError, RestoredShard},
-};
+use restore::{RestoreError, RestoredShard};
+use server::GroupRecord;
 use wire::ShardId;
 
 use super::{

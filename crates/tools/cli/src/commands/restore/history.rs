@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use directory::Segment;
 use indicatif::{ProgressBar, ProgressStyle};
-use server::restore::Salvage;
+use restore::Salvage;
 use storage::restore::Stores;
 use wire::ShardId;
 

@@ -29,9 +29,7 @@ pub(super) fn by_other_sources(
             }
         }
     }
-    Ok(server::restore::sessions_to_revoke(bases, |it| {
-        made[&it].clone()
-    }))
+    Ok(restore::sessions_to_revoke(bases, |it| made[&it].clone()))
 }
 
 /// The sessions of --revoked. A name that no source knows is blocked in `founding`, as by `revoke --unregistered`.

@@ -154,8 +154,7 @@ fn check_none_was_left(
     found: &BTreeMap<ShardId, (Backup, &Source)>,
 ) -> anyhow::Result<()> {
     let backups = found.values().map(|(backup, _)| backup);
-    let is_complete =
-        !found.is_empty() && server::restore::roots_without_backup(backups).is_empty();
+    let is_complete = !found.is_empty() && restore::roots_without_backup(backups).is_empty();
     let mut notes = Vec::new();
     for Source { url, store, .. } in sources {
         let stored = Move::read(store, End::Left, group, roots).with_context(|| url.clone())?;
@@ -212,7 +211,7 @@ fn check_none_is_a_mere_copy(
     roots: &directory::Roots,
     found: &BTreeMap<ShardId, (Backup, &Source)>,
 ) -> anyhow::Result<()> {
-    let latest = server::restore::latest(found.values().map(|(backup, _)| backup));
+    let latest = restore::latest(found.values().map(|(backup, _)| backup));
     let is_listed = |shard| latest.is_some_and(|it| it.group.layout.shards.contains_key(shard));
     for Source { url, store, .. } in sources {
         let note = Move::read(store, End::Arrived, group, roots).with_context(|| url.clone())?;

@@ -10,10 +10,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use authority::{OldAuthority, OldGroup, Paths};
 use directory::{Archive, Region};
-use server::{
-    Backup, GroupRecord,
-    restore::{self, Refill},
-};
+use restore::Refill;
+use server::{Backup, GroupRecord};
 use storage::{
     OpenError,
     restore::{StoppedDisk, Vouchers},

@@ -13,11 +13,9 @@ use anyhow::{Context, ensure};
 use api::WallTime;
 use authority::Paths;
 use directory::CredentialList;
+use restore::{Line, OnDisks, RestoredShard};
 use serde::{Deserialize, Serialize};
-use server::{
-    facts::{self, Fact, Kind, Reached},
-    restore::{Line, OnDisks, RestoredShard},
-};
+use server::facts::{self, Fact, Kind, Reached};
 use storage::restore::StoppedDisk;
 use wire::ShardId;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use directory::{Archive, ClockSteps, Leftover};
 
-use crate::GroupRecord;
+use server::GroupRecord;
 
 /// What the sources say between them, and one record has no room for.
 #[derive(Default)]

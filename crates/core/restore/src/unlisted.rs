@@ -12,10 +12,10 @@ use directory::{Object, SegmentId};
 use keys::GroupTime;
 use wire::SessionId;
 
-use super::{Holding, Place, Refill, replay::after};
-use crate::{
+use crate::{Holding, Place, Refill, replay::after};
+use server::{
     Backup,
-    shard::state::{State, bridge::count_up_to},
+    state::{State, bridge::count_up_to},
 };
 
 /// An upload that a server has vouched for, or a segment's pieces on `disks`.
@@ -111,7 +111,7 @@ impl Refill {
             return;
         }
         let (state, mut last) = (State::at(&base.checkpoint), Vec::new());
-        let counts = crate::positions_at(&base.checkpoint).map(|(id, it)| (id, it.next));
+        let counts = server::positions_at(&base.checkpoint).map(|(id, it)| (id, it.next));
         let counts = BTreeMap::from_iter(counts);
         for Unlisted {
             id,

@@ -36,9 +36,9 @@ pub use self::{
     tails::Tail,
     unlisted::{Outline, Unlisted},
 };
-use crate::{
+use server::{
     Backup, Checkpoint,
-    shard::state::{
+    state::{
         Stage,
         foreign_erasure::ForeignErasure,
         mail_erasure::MailBound,

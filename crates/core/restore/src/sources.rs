@@ -10,7 +10,7 @@ use directory::{Milestone, Phase, SPARE_REPLICAS, Segment, Stretch};
 use keys::GroupTime;
 use wire::ShardId;
 
-use super::{
+use crate::{
     Tail,
     forestalled::is_forestalled,
     join::join,
@@ -18,9 +18,9 @@ use super::{
     refill::{Holding, Place, Refill},
     replay::{Drafted, Replayed, after},
 };
-use crate::{
+use server::{
     Backup, GroupRecord, Rank,
-    shard::state::{Stage, State, endings::Witness, restore::Restored},
+    state::{Stage, State, endings::Witness, restore::Restored},
 };
 
 /// What the disks have of one shard.
@@ -44,7 +44,7 @@ impl OnDisks {
     }
 }
 
-pub(super) type Merged = BTreeMap<ShardId, (Backup, Option<Refill>)>;
+pub(crate) type Merged = BTreeMap<ShardId, (Backup, Option<Refill>)>;
 
 /// A shard that no disk has keeps its backup, and has no refill.
 pub fn merge(
@@ -345,7 +345,7 @@ fn merge_one(
     ))
 }
 
-pub(super) fn stretch(state: &State, group: &GroupRecord) -> Stretch {
+pub(crate) fn stretch(state: &State, group: &GroupRecord) -> Stretch {
     (
         group.signed.history_rank(),
         state.ledger.unsafe_recoveries(),

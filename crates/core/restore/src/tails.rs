@@ -13,13 +13,13 @@ use keys::{GroupTime, WallTime};
 use replication::SavedLog;
 use wire::ShardId;
 
-use super::{
+use crate::{
     refill::{Holding, Place},
     replay::{Drafted, Replayed, after},
 };
-use crate::{
+use server::{
     Backup, Checkpoint, GroupRecord, decompress, has_reports,
-    shard::state::{
+    state::{
         State,
         bridge::{Lacking, bridge, saves_anything},
         entry::{Records, dated_from},
@@ -28,16 +28,16 @@ use crate::{
 };
 
 pub struct Tail {
-    pub(super) group: Arc<GroupRecord>,
+    pub(crate) group: Arc<GroupRecord>,
     /// That of its disk's checkpoint.
-    pub(super) earlier: Option<State>,
+    pub(crate) earlier: Option<State>,
     /// Of the checkpoint that it goes on from, which ended a flush.
     follows_index: u64,
     committed_index: u64,
     /// It is made of [other shards' logs](Self::of_descendants), so it need not have every report of its dates.
     is_of_descendants: bool,
     /// Their times are their leaders'. Applying one may make it a millisecond later.
-    pub(super) entries: Vec<Drafted>,
+    pub(crate) entries: Vec<Drafted>,
 }
 
 impl Tail {
@@ -80,7 +80,7 @@ impl Tail {
     }
 
     /// For a shard that no directory lists: the one that has its sessions, as far as the sources show.
-    pub(super) fn listed_ancestor(&self) -> Option<ShardId> {
+    pub(crate) fn listed_ancestor(&self) -> Option<ShardId> {
         let mut records = self
             .entries
             .iter()
@@ -92,7 +92,7 @@ impl Tail {
     }
 
     /// One for their ancestor, from the tails of each of some such shards. The restore forgets their split.
-    pub(super) fn of_descendants(shards: impl Iterator<Item = Vec<Self>>) -> Option<Self> {
+    pub(crate) fn of_descendants(shards: impl Iterator<Item = Vec<Self>>) -> Option<Self> {
         let (mut entries, mut group) = (Vec::new(), None);
         for mut tails in shards {
             tails.sort_by_key(Self::order);
@@ -122,7 +122,7 @@ impl Tail {
     }
 
     /// The oldest first, and of those that begin alike, the one that Raft would elect.
-    pub(super) fn order(&self) -> impl Ord + use<> {
+    pub(crate) fn order(&self) -> impl Ord + use<> {
         let last = self.entries.last().map(|it| it.at);
         (self.entries[0].time, Reverse(last))
     }
@@ -138,13 +138,13 @@ impl Tail {
     }
 
     /// Those of its entries that are later than all of that base's.
-    pub(super) fn beyond(&self, base: &State, last: Milestone) -> &[Drafted] {
+    pub(crate) fn beyond(&self, base: &State, last: Milestone) -> &[Drafted] {
         let by_time = || self.entries.partition_point(|it| it.time <= base.time);
         &self.entries[self.joins(base, last).unwrap_or_else(by_time)..]
     }
 
     /// What it has of the reports that `base` counts. `commits` are as for a whole log.
-    pub(super) fn holding(
+    pub(crate) fn holding(
         &self,
         (base, last): (&State, Milestone),
         forked_at: Option<GroupTime>,
@@ -187,7 +187,7 @@ impl Tail {
 
     /// Takes `base`, whose last drafted entry is `last`, on to the last thing that this log saves, and adds those entries to
     /// `taken`. Returns the reports that it gains, and the date at which it ended if there is a gap before them.
-    pub(super) fn extend(
+    pub(crate) fn extend(
         &self,
         base: &mut Backup,
         last: &mut Milestone,

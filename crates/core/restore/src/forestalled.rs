@@ -3,16 +3,16 @@
 //! Such a source gives way to one that has those reports, and then counts as a fork.
 //! See journal/bug-1500-an-idle-recovery-outranked-a-snapshot.md.
 
-use super::{Tail, join::join, parting::parting};
-use crate::{
+use crate::{Tail, join::join, parting::parting};
+use server::{
     Checkpoint,
-    shard::state::{State, bridge::saves_anything},
+    state::{State, bridge::saves_anything},
 };
 
-pub(super) type Source<'a> = (&'a State, &'a Checkpoint);
+pub(crate) type Source<'a> = (&'a State, &'a Checkpoint);
 
 /// A log that `could_serve` since its cut may have taken commands or vehicles, which the other must be able to [`join`].
-pub(super) fn is_forestalled<'a>(
+pub(crate) fn is_forestalled<'a>(
     (state, checkpoint): Source<'_>,
     could_serve: bool,
     mut others: impl Iterator<Item = Source<'a>>,

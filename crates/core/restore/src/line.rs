@@ -6,8 +6,8 @@ use keys::WallTime;
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use super::parting::parting;
-use crate::{Checkpoint, Gap, Loss, losses_at, shard::state::State};
+use crate::parting::parting;
+use server::{Checkpoint, Gap, Loss, losses_at, state::State};
 
 #[derive(Serialize, Deserialize)]
 pub struct Line {

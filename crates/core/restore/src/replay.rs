@@ -8,42 +8,42 @@ use keys::GroupTime;
 use replication::SavedLog;
 use wire::ShardId;
 
-use crate::{
+use server::{
     Backup, Checkpoint, GroupRecord, Rank, decompress, has_reports, is_readable_checkpoint,
-    shard::state::{Memtable, Stage, State, is_readable},
+    state::{Memtable, Stage, State, is_readable},
 };
 
 /// One disk's replica of a shard.
 pub struct Replayed {
     /// The caller's number for that disk. `None` for a [backup](Self::of_backup).
-    pub(super) disk: Option<usize>,
-    pub(super) group: Arc<GroupRecord>,
-    pub(super) state: State,
+    pub(crate) disk: Option<usize>,
+    pub(crate) group: Arc<GroupRecord>,
+    pub(crate) state: State,
     /// As of the log's end.
-    pub(super) checkpoint: Checkpoint,
+    pub(crate) checkpoint: Checkpoint,
     /// No entry with a later position than this revokes or erases anything, or replaces a key.
-    pub(super) ended_nothing_after: GroupTime,
+    pub(crate) ended_nothing_after: GroupTime,
     /// Of the checkpoint on the disk.
-    pub(super) checkpointed: Milestone,
+    pub(crate) checkpointed: Milestone,
     /// The reports from here on are in `entries`.
-    pub(super) logged_from: GroupTime,
-    pub(super) entries: Vec<Drafted>,
+    pub(crate) logged_from: GroupTime,
+    pub(crate) entries: Vec<Drafted>,
     /// The segments that it has listed since its checkpoint, with their positions.
-    pub(super) segments: Vec<(Segment, Range<GroupTime>)>,
+    pub(crate) segments: Vec<(Segment, Range<GroupTime>)>,
     /// The entries up to this one are known to be committed.
-    pub(super) committed: Milestone,
+    pub(crate) committed: Milestone,
     /// Of its last entry, even if that is one of Raft's own.
-    pub(super) last_term: u64,
-    pub(super) server: ServerId,
+    pub(crate) last_term: u64,
+    pub(crate) server: ServerId,
     /// The latest term that it has heard of.
-    pub(super) heard_term: u64,
+    pub(crate) heard_term: u64,
     /// Every server that may be a voter, by its own directory.
-    pub(super) holders: BTreeSet<ServerId>,
+    pub(crate) holders: BTreeSet<ServerId>,
 }
 
 /// An entry that a leader drafted, as it was applied.
 #[derive(Clone)]
-pub(super) struct Drafted {
+pub(crate) struct Drafted {
     pub at: Milestone,
     pub time: GroupTime,
     pub bytes: Bytes,
@@ -127,7 +127,7 @@ impl Replayed {
     }
 
     /// Like a replica that has its checkpoint, and no other file.
-    pub(super) fn of_backup(backup: &Backup) -> Option<Self> {
+    pub(crate) fn of_backup(backup: &Backup) -> Option<Self> {
         let (state, last) = (State::at(&backup.checkpoint), super::last_entry(backup));
         let placement = backup.group.layout.placement(LogId::Shard(backup.shard))?;
         Some(Self {
@@ -161,16 +161,16 @@ impl Replayed {
     }
 
     /// Whether its directory gives it enough servers to take a report.
-    pub(super) fn could_serve(&self) -> bool {
+    pub(crate) fn could_serve(&self) -> bool {
         self.holders.difference(&self.group.layout.removed).count() > SPARE_REPLICAS
     }
 
-    pub(super) fn source(&self) -> (&State, &Checkpoint) {
+    pub(crate) fn source(&self) -> (&State, &Checkpoint) {
         (&self.state, &self.checkpoint)
     }
 
     /// The end of its last report that is known to be committed.
-    pub(super) fn committed_reports_end(&self) -> GroupTime {
+    pub(crate) fn committed_reports_end(&self) -> GroupTime {
         let is_one = |it: &&Drafted| it.at.index <= self.committed.index && has_reports(&it.bytes);
         (self.entries.iter().rfind(is_one)).map_or(self.logged_from, |it| after(it.time))
     }
@@ -181,12 +181,12 @@ impl Replayed {
     }
 
     /// Its last entry that a leader drafted.
-    pub(super) fn last(&self) -> Milestone {
+    pub(crate) fn last(&self) -> Milestone {
         self.entries.last().map_or(self.checkpointed, |it| it.at)
     }
 
     /// Whether its log has that very entry. Logs that went on from one snapshot give out the same terms.
-    pub(super) fn logs(&self, at: Milestone, time: GroupTime) -> bool {
+    pub(crate) fn logs(&self, at: Milestone, time: GroupTime) -> bool {
         let place = self
             .entries
             .binary_search_by_key(&at.index, |it| it.at.index);
@@ -194,7 +194,7 @@ impl Replayed {
     }
 
     /// The backup that its leader would have made, but for the tag.
-    pub(super) fn as_backup(&self, shard: ShardId) -> Backup {
+    pub(crate) fn as_backup(&self, shard: ShardId) -> Backup {
         let Self { state, .. } = self;
         Backup {
             shard,
@@ -228,7 +228,7 @@ fn entries_after(checkpoint: Milestone, log: &SavedLog) -> &[replication::Entry]
     if leads_on { after } else { &[] }
 }
 
-pub(super) fn local_segments(state: &State) -> Vec<(Segment, Range<GroupTime>)> {
+pub(crate) fn local_segments(state: &State) -> Vec<(Segment, Range<GroupTime>)> {
     let (timeline, local) = (&state.timeline, state.manifest.local().iter());
     let with_positions = |it: &Segment| {
         (
@@ -239,6 +239,6 @@ pub(super) fn local_segments(state: &State) -> Vec<(Segment, Range<GroupTime>)> 
     local.map(with_positions).collect()
 }
 
-pub(super) fn after(time: GroupTime) -> GroupTime {
+pub(crate) fn after(time: GroupTime) -> GroupTime {
     GroupTime(time.0 + 1)
 }

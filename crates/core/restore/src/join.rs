@@ -6,7 +6,7 @@ use directory::GroupVersion;
 use keys::GroupTime;
 use wire::SessionId;
 
-use crate::shard::state::{
+use server::state::{
     Checkpoint, SessionSnapshot, State,
     bridge::{rows_of, sessions_in},
     facts::{self, Fact},
@@ -14,7 +14,7 @@ use crate::shard::state::{
 };
 
 /// `snapshot` with the vehicles, keys and mail that only `recovered` has. `None` if that would lack anything that either has.
-pub(super) fn join(snapshot: &Checkpoint, recovered: &Checkpoint) -> Option<Checkpoint> {
+pub(crate) fn join(snapshot: &Checkpoint, recovered: &Checkpoint) -> Option<Checkpoint> {
     let (mut state, theirs) = (State::at(snapshot), State::at(recovered));
     let mut cuts = theirs.manifest.cuts.iter().map(|it| it.at);
     let cut_at = cuts.find(|at| state.manifest.cuts.iter().all(|it| it.at != *at));

@@ -10,10 +10,10 @@ use directory::{Lack, Object, Piece, Segment, SegmentId};
 use keys::{GroupTime, WallTime};
 use wire::SessionId;
 
-use super::replay::local_segments;
-use crate::{
+use crate::replay::local_segments;
+use server::{
     Backup,
-    shard::state::{State, foreign_erasure::ForeignErasure, restore::Erased},
+    state::{State, foreign_erasure::ForeignErasure, restore::Erased},
 };
 
 /// What the disks can give of the reports that the store lacks.
@@ -22,19 +22,19 @@ pub struct Refill {
     /// The segments to be written again, each with its positions, once that is [planned](Self::plan).
     pub wanted: Vec<(Segment, Range<GroupTime>)>,
     /// Where each disk leaves the base's line, or ends.
-    pub(super) ends: BTreeSet<GroupTime>,
+    pub(crate) ends: BTreeSet<GroupTime>,
     /// The reports from here on are lost with no more ado, unless an upload happens to have them.
     pub expected_until: GroupTime,
     /// By disk: the position from which its replica may be of a fork.
-    pub(super) partings: BTreeMap<usize, GroupTime>,
+    pub(crate) partings: BTreeMap<usize, GroupTime>,
     /// The disks that have gone on beyond that.
-    pub(super) forks: BTreeSet<usize>,
+    pub(crate) forks: BTreeSet<usize>,
     /// Some source has reports of another history, whose numbers the base has given out again or may have.
     pub leaves_out_reports: bool,
     /// Other sources' erasures.
-    pub(super) erased: Vec<Erased>,
-    pub(super) foreign_erasures: Vec<ForeignErasure>,
-    pub(super) holdings: Vec<Holding>,
+    pub(crate) erased: Vec<Erased>,
+    pub(crate) foreign_erasures: Vec<ForeignErasure>,
+    pub(crate) holdings: Vec<Holding>,
     /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
     pub ended: Vec<SessionId>,
     /// Those that a lost history gave more keys, as it had them, and by when it gave the last. Likewise, unless the present
@@ -190,5 +190,5 @@ pub fn numbers_kept(base: &Backup) -> BTreeMap<SessionId, Range<u64>> {
     let manifest = base.manifest().expect("it was read");
     let kept =
         |(id, position): (_, wire::Position)| (id, manifest.erasures.below(id)..position.next);
-    crate::positions_at(&base.checkpoint).map(kept).collect()
+    server::positions_at(&base.checkpoint).map(kept).collect()
 }

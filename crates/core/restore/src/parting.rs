@@ -3,11 +3,11 @@
 use directory::Cut;
 use keys::GroupTime;
 
-use crate::shard::state::State;
+use server::state::State;
 
 /// The first position at which two logs may differ, apart from entries that were never committed. Logs part only where
 /// every server has stopped, or at a cut, and each remembers both. `None` if they have had just the same of those.
-pub(super) fn parting(a: &State, b: &State) -> Option<GroupTime> {
+pub(crate) fn parting(a: &State, b: &State) -> Option<GroupTime> {
     if a.ledger.log_number != b.ledger.log_number {
         return Some(GroupTime(0));
     }

@@ -9,20 +9,20 @@ use directory::{Erasure, Piece, Segment};
 use keys::GroupTime;
 use wire::{Fingerprint, SessionId};
 
-use super::{
+use crate::{
     Refill,
     sources::{Merged, stretch},
 };
-use crate::{
+use server::{
     Backup,
-    shard::state::{State, endings::Witness, foreign_erasure::Reach, session_snapshot::decode},
+    state::{State, endings::Witness, foreign_erasure::Reach, session_snapshot::decode},
 };
 
 /// Takes out of `bases` the shards that only a lost history had, and keeps what they ended. Likewise for `outranked`
 /// backups, which may be all that is left of such a history.
 pub fn keep_the_present_history(bases: &mut Merged, outranked: Vec<Backup>) {
     let mut present = BTreeMap::from_iter(bases.iter().map(|(id, it)| (*id, &it.0)));
-    crate::pedigree::retain_present(&mut present, |it| it);
+    server::pedigree::retain_present(&mut present, |it| it);
     let present = BTreeSet::from_iter(present.into_keys());
     let lost = Vec::from_iter(bases.extract_if(.., |id, _| !present.contains(id)));
     for (_, (theirs, _)) in &lost {
@@ -146,7 +146,7 @@ impl Refill {
                 asked.insert(parted, Some(0));
             }
         }
-        let inherited = BTreeMap::from_iter(crate::inherited_at(&base.checkpoint));
+        let inherited = BTreeMap::from_iter(server::inherited_at(&base.checkpoint));
         for (&id, asked) in &mut counts {
             let Some(session) = base.checkpoint.sessions.get(id).map(decode) else {
                 continue;
@@ -217,7 +217,7 @@ pub fn sessions_to_revoke<'a>(
         let new_keys = |it: (&Backup, _)| State::at(&it.0.checkpoint).ledger.new_keys;
         let noted = Vec::from_iter(bases.clone().map(new_keys));
         // A child comes after its parent, so it has the last word.
-        let keys = bases.flat_map(|it| crate::key_records_at(&it.0.checkpoint));
+        let keys = bases.flat_map(|it| server::key_records_at(&it.0.checkpoint));
         let keys = BTreeMap::from_iter(keys.map(|it| (it.session, (it.public_key, it.key_serial))));
         outnumbered.retain(|(lost, given_at)| {
             let (key, count) = keys.get(&lost.session).copied().unwrap_or_default();
@@ -243,9 +243,9 @@ mod tests {
     use wire::{PublicKey, ShardId};
 
     use super::*;
-    use crate::{
+    use server::{
         Checkpoint, Flush, GroupRecord,
-        shard::state::{
+        state::{
             Command,
             entry::{Draft, Record},
         },
@@ -277,7 +277,7 @@ mod tests {
             shard,
             rank: Default::default(),
             date: Default::default(),
-            group: GroupRecord::of(test_group::context().directory()),
+            group: GroupRecord::of(&test_group::founding()),
             checkpoint: Flush::new(vec![draft.finish()], start).make_quietly(),
             tag: None,
         }
