@@ -376,7 +376,7 @@ paths:
         the cursor that was given. Call it with no cursor now and then, for the shards of new sites.
         After a restore or an unsafe recovery, a cursor begins again. If its shard came from a split that was lost, it is refused:
         drop your cursors, and call with none. A caller that sends `wrenfield-timeout-ms`, but neither `user-agent`
-        nor `wrenfield-group-version`, is taken for 0.2.0's client, and gets that release's cursors, which may not notice a loss.
+        nor `wrenfield-group-version`, is taken for 0.3.0's client, and gets that release's cursors, which may not notice a loss.
       parameters: [{ name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }]
       responses: *commands
 

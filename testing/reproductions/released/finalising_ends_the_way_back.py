@@ -82,8 +82,8 @@ query = [OLD, "query", "van", "--credentials", partner, "--api", f"{group.net}.2
 read = sp.run(query, capture_output=True, text=True, timeout=120)
 assert read.returncode == 0 and all(it in read.stdout for it in sent), read
 group.kill(1)
-old_binary_is_refused("is in format 4", "server", "--config", group.config(1))
-old_binary_is_refused("its format is 25", "enroll", "another")
+old_binary_is_refused("is in format 5", "server", "--config", group.config(1))
+old_binary_is_refused("its format is 26", "enroll", "another")
 
 # An empty disk has nothing by which to refuse it.
 shutil.rmtree(group.data(1))
@@ -102,7 +102,7 @@ del group.config
 group.must_restore("--revoked", "/dev/null")
 group.await_health()
 assert "nothing is left to do" in group.must("upgrade", "--finalise")
-assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v4.*")) for it in group.servers)
+assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v5.*")) for it in group.servers)
 group.enroll("later")
 assert group.report("later", ["restored"], patience=60) and group.query("later") == (["restored"], 0)
 verdict(False, "servers went back until the upgrade was finalised, and the old binary was refused after that")

@@ -23,7 +23,7 @@ pub(crate) fn join(snapshot: &Checkpoint, recovered: &Checkpoint) -> Option<Chec
     for (id, (their, inherited)) in sessions_in(recovered) {
         let (ours, _) = sessions.entry(id).or_insert((their, inherited));
         let given_at = theirs.ledger.new_keys.last_of(id);
-        let may_be_new = match state.ledger.version >= GroupVersion::V3 {
+        let may_be_new = match state.ledger.version >= GroupVersion::V4 {
             true => given_at >= Some(cut_at),
             false => their.generation.key_replacements() > 0,
         };

@@ -225,7 +225,7 @@ pub fn sessions_to_revoke<'a>(
             let is_given_later = (noted.iter())
                 .any(|it| it.last_of(lost.session) > Some(*given_at))
                 && !(lost.revoked && key == lost.public_key);
-            // Before group version 3, no shard noted that.
+            // Before group version 4, no shard noted that.
             let is_made_later = key != lost.public_key
                 && made.last() == key.as_ref()
                 && lost.public_key.is_some_and(|it| made.contains(&it));

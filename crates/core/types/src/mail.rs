@@ -312,8 +312,8 @@ pub struct Cursor {
     pub shard: ShardId,
     /// The number of the last change that has been read, or 0.
     pub after: u64,
-    /// Group version 3 adds this to every cursor that an open shard gives out.
-    #[serde(with = "directory::since_v3")]
+    /// Group version 4 adds this to every cursor that an open shard gives out.
+    #[serde(with = "directory::since_v4")]
     pub reading: Option<Reading>,
 }
 

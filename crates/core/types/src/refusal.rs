@@ -211,7 +211,7 @@ pub enum Refusal {
         "server {0} has been added since this command looked at the group; run it again, with the plan.toml of whoever \
          added that server as --plan. If a thief keeps adding servers, give --despite-additions"
     )]
-    AddedMeanwhile(#[serde(serialize_with = "directory::since_v3::variant")] directory::ServerId),
+    AddedMeanwhile(#[serde(serialize_with = "directory::since_v4::variant")] directory::ServerId),
 }
 
 /// Why the store is not known to have a change.

@@ -27,7 +27,7 @@ impl Features {
     pub const AGES: Self = Self(0x02);
     /// A vehicle may say that it is [sure](crate::Making::SURE) of a newer report.
     pub const SURE_POINTERS: Self = Self(0x04);
-    /// All that release 0.2.0 knows.
+    /// All that releases 0.2.0 and 0.3.0 know.
     pub const OF_VERSION_2: Self = Self(Self::PACKING.0 | Self::AGES.0);
     /// All that this library knows.
     pub const ALL: Self = Self(Self::OF_VERSION_2.0 | Self::SURE_POINTERS.0);

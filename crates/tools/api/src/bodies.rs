@@ -371,7 +371,7 @@ pub struct Recover {
     /// The only removals that it may undo. It is left out on group version 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reinstated: Option<BTreeSet<ServerId>>,
-    /// Every server that its survey heard of, so that it drops none that was added since. It needs group version 3.
+    /// Every server that its survey heard of, so that it drops none that was added since. It needs group version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub surveyed: Option<BTreeSet<ServerId>>,
 }

@@ -264,7 +264,7 @@ impl Plan<'_> {
             blocked_names.merge(&directory.blocked_names);
         }
         let is_finalised = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V2);
-        let is_checked = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V3);
+        let is_checked = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V4);
         let body = api::Recover {
             secret,
             recovery: folder.sign(recovery),

@@ -109,7 +109,7 @@ pub(super) fn to_hello(
                 key_step.step,
                 time?,
             )?;
-            if version >= GroupVersion::V3 {
+            if version >= GroupVersion::V4 {
                 grant.features = Features::ALL;
             } else if version >= GroupVersion::V2 {
                 grant.features = Features::OF_VERSION_2;

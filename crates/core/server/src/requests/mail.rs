@@ -43,7 +43,7 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
     }
     // A restore may have taken the group back to before its upgrade.
     if let Call::Mail(Request::Follow { cursor, .. }) = &mut call
-        && cx.directory().group_version() < GroupVersion::V3
+        && cx.directory().group_version() < GroupVersion::V4
         && let Some(reading) = cursor.reading.take()
         && reading.history != cx.directory().history()
     {

@@ -1,5 +1,5 @@
 //! Keeps the readers of release 0.1.0 working. Their client refuses a directory that has any later role, limit or zone.
-//! That of 0.2.0 likewise refuses a cursor of the feed of commands that names its history.
+//! Those of 0.2.0 and 0.3.0 likewise refuse a cursor of the feed of commands that names its history.
 
 use api::{Identity, PublicDirectory};
 use axum::http::{HeaderMap, header::USER_AGENT};

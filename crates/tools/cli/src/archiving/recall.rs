@@ -90,7 +90,7 @@ pub fn recall_ended_keys(
             }
             Ok(page) => return Ok(keys.or((!page.backed_up.is_empty()).then(Vec::new))),
             // An earlier release's servers cannot be asked.
-            Err(why) if seen.group_version < GroupVersion::V3 => {
+            Err(why) if seen.group_version < GroupVersion::V4 => {
                 println!(
                     "cannot look for a site that an unsafe recovery forgot, so repeat its revocations and new keys: {why}"
                 );

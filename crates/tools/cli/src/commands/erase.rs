@@ -250,7 +250,10 @@ impl Mail {
         let words = Vec::from_iter(counts.map(|&(count, what)| text::count(count as u64, what)));
         // Even if the mailbox has none, the disks may have those that it has forgotten.
         let latest = commands.iter().map(|it| it.changed_ms.0).max();
-        let before = latest.map_or(Erasure::NO_MAIL_ANEW, |it| WallTime(it + 1));
+        let before = match latest {
+            None if version >= GroupVersion::V4 => Erasure::NO_MAIL_ANEW,
+            latest => WallTime(latest.unwrap_or(0) + 1),
+        };
         Ok(Self {
             doomed: (!words.is_empty()).then(|| words.join(" and ")),
             before: (version >= GroupVersion::V3).then_some(before),

@@ -12,7 +12,7 @@ use wire::{Fingerprint, Generation, Position, SessionId};
 use super::session::Session;
 
 /// Eight times the sessions of a shard of the full fleet, in at most 3 MB of each checkpoint. One more displaces the oldest,
-/// but no [marked](Stop::is_marked) one while there is any other.
+/// but an [unmarked](Stop::is_unmarked) one goes before any other.
 const MAX_STOPS: usize = 32_768;
 /// The most that one takes in a checkpoint.
 const STOP_BYTES: u64 = 80;
@@ -28,9 +28,10 @@ pub struct Stop {
     pub writer: u32,
     /// The number at which the gateway took the vehicle up again. The reports between `at` and this are not its own.
     pub resumed: u64,
-    /// Its generation had the [`MARK`]. If not, it is a tracker's, which nobody reads, or that of a gateway that last
+    /// Its generation lacked the [`MARK`]. So it is a tracker's, which nobody reads, or that of a gateway that last
     /// called release 0.2.0. Nothing in a session tells those apart.
-    pub is_marked: bool,
+    #[serde(with = "directory::since_v4")]
+    pub is_unmarked: bool,
 }
 
 /// By session, and by what it had for a key.
@@ -53,7 +54,10 @@ impl Stops {
     pub(super) fn add(&mut self, later: &Self) {
         self.0.extend(&later.0);
         while self.0.len() > MAX_STOPS {
-            let oldest = self.0.iter().min_by_key(|(_, it)| (it.is_marked, it.time));
+            let oldest = self
+                .0
+                .iter()
+                .min_by_key(|(_, it)| (!it.is_unmarked, it.time));
             let (&oldest, _) = oldest.expect("there are many");
             self.0.remove(&oldest);
         }
@@ -109,7 +113,7 @@ mod tests {
                 time: GroupTime(time),
                 writer: 1,
                 resumed: 0,
-                is_marked: is_marked(time),
+                is_unmarked: !is_marked(time),
             };
             stops.add(&Stops::one(session(time), key, stop));
         }

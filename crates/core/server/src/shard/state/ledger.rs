@@ -77,7 +77,7 @@ pub struct Ledger {
     /// The time of the entry that last added to those. A leader's ledger does not keep it up.
     #[serde(with = "directory::since_v3")]
     pub lost_parts_noted_at: GroupTime,
-    #[serde(with = "directory::since_v3")]
+    #[serde(with = "directory::since_v4")]
     pub new_keys: Arc<NewKeys>,
 }
 
@@ -203,7 +203,7 @@ pub enum Command {
     NoteLostParts(#[serde(serialize_with = "directory::since_v3::variant")] LostParts),
     /// Adds to [`Ledger::new_keys`]. A key that is only repeated from a backup is not new.
     NoteNewKey(
-        #[serde(serialize_with = "directory::since_v3::variant")] SessionId,
+        #[serde(serialize_with = "directory::since_v4::variant")] SessionId,
         GroupTime,
     ),
 }

@@ -9,7 +9,7 @@ mod after_a_gap;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Bucket, GroupVersion, since_v3};
+use directory::{Bucket, GroupVersion, since_v3, since_v4};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::mail::{
@@ -103,10 +103,10 @@ pub struct Letter {
     #[serde(with = "since_v3")]
     pub is_overtaken: bool,
     /// Only a lost history can have offered it, and that may have had another command under its id.
-    #[serde(with = "since_v3")]
+    #[serde(with = "since_v4")]
     pub is_offer_presumed: bool,
     /// The number under which the feed first gave its result, if a loss has renumbered it since.
-    #[serde(with = "since_v3")]
+    #[serde(with = "since_v4")]
     pub first_fed: Option<u64>,
 }
 
@@ -141,15 +141,18 @@ pub enum Change {
         Spent,
     ),
     Mark(#[serde(serialize_with = "since_v3::variant")] Marks),
-    /// This sender's feed lacks the result of that change, which it first gave under the second number. `None` stands
-    /// for one that has only now come.
+    /// This sender's feed lacks the result of that change. `None` stands for one that has only now come. The last field
+    /// is its [`Letter::first_fed`].
     MissResult(
         #[serde(serialize_with = "since_v3::variant")] String,
-        Option<(u64, u64)>,
+        Option<u64>,
+        #[serde(with = "since_v4")] Option<u64>,
     ),
     Stops(#[serde(serialize_with = "since_v3::variant")] Stops),
     /// Comes before [`Self::HoldAll`], so that a reader which has had a result does not miss it under its new number.
-    NoteFirstNumbers(#[serde(serialize_with = "since_v3::variant")] ()),
+    NoteFirstNumbers(#[serde(serialize_with = "since_v4::variant")] ()),
+    /// Fixes [`Mailbox::unlisted_until`], before the mailbox forgets or bars anything more.
+    NoteUnlisted(#[serde(serialize_with = "since_v4::variant")] SessionId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -164,10 +167,10 @@ pub enum Step {
     Release,
     EraseResult,
     Forget,
-    /// Replaces a setting as it arrives, or abandons it if a lost history may have offered it.
+    /// Replaces a setting as it arrives, or since group version 4 abandons it if a lost history may have offered it.
     Overtake(#[serde(serialize_with = "since_v3::variant")] ()),
     /// Says that the offer which the letter now shows is only presumed.
-    Presume(#[serde(serialize_with = "since_v3::variant")] ()),
+    Presume(#[serde(serialize_with = "since_v4::variant")] ()),
 }
 
 /// A letter that has just changed, for the leader's feed and counters.
@@ -265,8 +268,16 @@ impl Mailbox {
 
     /// For an id that no letter has. It is true too if the mailbox can no longer tell.
     pub fn may_have_offered(&self, id: CommandId, date: WallTime) -> bool {
-        self.spent.may_have_arrived(id, date)
-            || date < self.spent.unlisted_until.unwrap_or(self.forgotten.1)
+        self.spent.may_have_arrived(id, date) || date < self.unlisted_until()
+    }
+
+    /// The latest expiry among the letters that group version 2 forgot, which left no fate. Version 3 did not note it, and
+    /// its first id hid it.
+    fn unlisted_until(&self) -> WallTime {
+        let is_untouched = self.spent.bytes() == 0;
+        (self.spent.unlisted_until)
+            .or(is_untouched.then_some(self.forgotten.1))
+            .unwrap_or_default()
     }
 
     fn forget(&mut self, place: usize, heading: &Heading, date: WallTime) -> Letter {
@@ -282,7 +293,6 @@ impl Mailbox {
     }
 
     fn spend(&mut self, spent: Spent, date: WallTime) {
-        self.spent.unlisted_until.get_or_insert(self.forgotten.1);
         self.forgotten.1 = self.forgotten.1.max(spent.until);
         if !matches!(spent.fate, Fate::BarredBy(_)) {
             self.spent_in_v2.retain(|it| it.0 != spent.id);
@@ -422,9 +432,12 @@ impl Mailboxes {
                 self.marks.add(marks);
                 self.marks.make_room(date);
             }
-            Change::MissResult(ref sender, result) => {
+            Change::NoteUnlisted(session) => self.amend(session, |it| {
+                it.spent.unlisted_until = Some(it.unlisted_until())
+            }),
+            Change::MissResult(ref sender, result, first) => {
                 let at = self.next_change();
-                let (result, first) = result.unwrap_or((at, at));
+                let result = result.unwrap_or(at);
                 self.marks.add(&Marks::of_a_result(
                     sender,
                     Forgetting { at, result, first },
@@ -675,7 +688,7 @@ impl Part {
 impl Change {
     /// What a log does to its mailboxes once it has lost entries.
     pub fn after_a_loss(version: GroupVersion) -> impl Iterator<Item = Self> {
-        let note = (version >= GroupVersion::V3).then_some(Self::NoteFirstNumbers(()));
+        let note = (version >= GroupVersion::V4).then_some(Self::NoteFirstNumbers(()));
         note.into_iter().chain([Self::HoldAll])
     }
 }
@@ -718,7 +731,7 @@ mod tests {
         let before = letter(&boxes);
         assert!(before.progress.result.is_some());
 
-        Change::after_a_loss(GroupVersion::V3).for_each(|it| apply(&mut boxes, it));
+        Change::after_a_loss(GroupVersion::V4).for_each(|it| apply(&mut boxes, it));
 
         let after = letter(&boxes);
         assert!(after.change > before.change);

@@ -33,8 +33,20 @@ pub struct Forgetting {
     pub at: u64,
     /// The result's place in the feed.
     pub result: u64,
+    /// [`Self::first`], if that is not `result`.
+    #[serde(with = "directory::since_v4")]
+    pub first: Option<u64>,
+}
+
+impl Forgetting {
     /// Its place before any loss renumbered it, or the latest such place among the results that it stands for.
-    pub first: u64,
+    pub fn first(&self) -> u64 {
+        self.first.unwrap_or(self.result)
+    }
+
+    fn stand_for(&mut self, other: Self) {
+        self.first = Some(self.first().max(other.first())).filter(|it| *it != self.result);
+    }
 }
 
 impl Marks {
@@ -84,11 +96,12 @@ impl Marks {
             all.sort_unstable();
             for mut next in all {
                 let covered = ours.drain(ours.partition_point(|it| it.result > next.result)..);
-                next.first = covered.fold(next.first, |first, it| first.max(it.first));
+                covered.for_each(|it| next.stand_for(it));
                 ours.push(next);
                 if ours.len() > MAX_FORGETTINGS {
                     let second = ours.remove(1);
-                    (ours[0].at, ours[0].first) = (second.at, ours[0].first.max(second.first));
+                    ours[0].at = second.at;
+                    ours[0].stand_for(second);
                 }
             }
         }
@@ -115,7 +128,7 @@ mod tests {
         let mut marks = Marks::default();
         for at in 1000..1200 {
             let result = 1200 - at;
-            let first = result;
+            let first = None;
             marks.add(&Marks::of_a_result(
                 "dispatch",
                 Forgetting { at, result, first },

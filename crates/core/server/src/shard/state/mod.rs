@@ -48,8 +48,9 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{
-    Asked, Cut, Erasure, FormatNumbers, GroupVersion::V3, Manifest, ManifestChange, Milestone,
-    Piece, ReplicaStage, SegmentId,
+    Asked, Cut, Erasure, FormatNumbers,
+    GroupVersion::{V3, V4},
+    Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId,
 };
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
@@ -205,10 +206,16 @@ impl State {
                 Command::ClearAlarms(session) => Arc::make_mut(&mut self.alarms).clear(session),
                 Command::Mail(ref change) => Arc::make_mut(&mut self.mail).apply(change, |_| {}),
                 Command::LoseDates(ref dates) => self.lose_dates(dates.clone()),
-                // Earlier releases called a purge finished without looking everywhere in the store.
-                Command::Upgrade(version) if self.ledger.version < V3 && version >= V3 => {
-                    self.note_measured_blackouts();
-                    Arc::make_mut(&mut self.manifest).purge_the_store_again()
+                Command::Upgrade(version) => {
+                    let from = self.ledger.version;
+                    let reaches = |it| from < it && version >= it;
+                    if reaches(V4) {
+                        self.note_measured_blackouts();
+                    }
+                    // Earlier releases called a purge finished without looking everywhere in the store.
+                    if reaches(V3) {
+                        Arc::make_mut(&mut self.manifest).purge_the_store_again()
+                    }
                 }
                 Command::NoteLostParts(_) => self.ledger.lost_parts_noted_at = self.time,
                 Command::Probe => effects.probe = true,

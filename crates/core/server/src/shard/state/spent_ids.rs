@@ -20,7 +20,8 @@ pub struct SpentIds {
     ids: Vec<Spent>,
     /// For each fate, the latest `until` among the ids that were pushed out before it.
     pushed_out: BTreeMap<Fate, WallTime>,
-    /// The latest expiry among the letters that group version 2 forgot, which left no fate. The first id sets it.
+    /// See [`Change::NoteUnlisted`](super::mail::Change::NoteUnlisted).
+    #[serde(with = "directory::since_v4")]
     pub unlisted_until: Option<WallTime>,
 }
 

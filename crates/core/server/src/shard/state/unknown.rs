@@ -401,7 +401,7 @@ mod tests {
         let mut state = founded_by_an_earlier_release();
         assert_eq!(state.unmeasured_blackouts(), []);
 
-        apply(&mut state, 40, 40, [Command::Upgrade(GroupVersion::V3)]);
+        apply(&mut state, 40, 40, [Command::Upgrade(GroupVersion::V4)]);
         end_a_blackout(&mut state);
         assert_eq!(state.unmeasured_blackouts(), [GroupTime(40)..GroupTime(50)]);
     }

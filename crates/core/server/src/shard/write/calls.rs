@@ -150,7 +150,7 @@ impl Leader {
         public_key: Fingerprint,
         view: &LeaderView<'_>,
     ) {
-        if self.ledger.version >= GroupVersion::V3 {
+        if self.ledger.version >= GroupVersion::V4 {
             self.command(Command::NoteNewKey(id, view.time), view);
         }
         self.repeat_key(id, public_key, view);
@@ -218,7 +218,7 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> bool {
-        let may_have_lost_descendants = self.ledger.version >= GroupVersion::V3
+        let may_have_lost_descendants = self.ledger.version >= GroupVersion::V4
             && self.stage.parent().is_none()
             && self.stage.children().is_some()
             && cx.layout().unsafe_recoveries.count > 0;

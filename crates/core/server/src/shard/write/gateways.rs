@@ -100,11 +100,11 @@ impl Leader {
                 time: session.heard_from(),
                 writer: 0,
                 resumed: 0,
-                is_marked: true,
+                is_unmarked: false,
             });
         }
         if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
-            (stop.resumed, stop.is_marked) = (session.position.next, true);
+            (stop.resumed, stop.is_unmarked) = (session.position.next, false);
             self.change_mail(Change::Stops(Stops::one(id, part.key, *stop)), view);
         }
         let (generation, supports) = (session.generation_for(writer), 0);
@@ -171,7 +171,7 @@ impl Leader {
     ) -> Option<Position> {
         let (id, position) = (part.session, session.position);
         let (last_writer, end) = if { session.public_key } != Some(part.key) {
-            let stop = self.allowing_for_losses(id, stop.filter(|it| it.is_marked)?, view);
+            let stop = self.allowing_for_losses(id, stop.filter(|it| !it.is_unmarked)?, view);
             (stop.writer, stop.at)
         } else if session.revoked
             && stop.is_none_or(|it| across_an_absence(part, it, position).is_none())
@@ -210,7 +210,8 @@ impl Leader {
     ) {
         if let Some(key) = session.public_key
             && session.writer() != 0
-            && self.ledger.version >= GroupVersion::V3
+            && (self.ledger.version >= GroupVersion::V4
+                || self.ledger.version >= GroupVersion::V3 && session.has_a_writer())
         {
             // A gateway that has saved nothing since its last stop may still hold a part from before that.
             let (last, position) = (self.mail.stops().of(id, key), session.position);
@@ -220,7 +221,7 @@ impl Leader {
                 time: unmoved.map_or(session.heard_from(), |it| it.time),
                 writer: session.writer(),
                 resumed: position.next,
-                is_marked: session.has_a_writer(),
+                is_unmarked: !session.has_a_writer(),
             };
             self.change_mail(Change::Stops(Stops::one(id, key, stop)), view);
         }

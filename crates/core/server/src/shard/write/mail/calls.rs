@@ -232,8 +232,12 @@ impl Leader {
             let may_have_arrived = true;
             self.take_step(session, newest, Step::Hold { may_have_arrived }, view);
         }
+        let can_overtake = match may_have_been_lost {
+            true => GroupVersion::V4,
+            false => GroupVersion::V3,
+        };
         for batch in outdated {
-            let step = match batch == newest && self.ledger.version >= GroupVersion::V3 {
+            let step = match batch == newest && self.ledger.version >= can_overtake {
                 true => Step::Overtake(()),
                 false => Step::End(State::Replaced),
             };
@@ -368,7 +372,7 @@ impl Leader {
         }
         let reading = cursor.reading.or(Some(ours));
         Cursor {
-            reading: reading.filter(|_| self.ledger.version >= GroupVersion::V3),
+            reading: reading.filter(|_| self.ledger.version >= GroupVersion::V4),
             ..cursor
         }
     }
@@ -417,7 +421,7 @@ impl Leader {
         });
         let had = cursor.reading.map_or(0, |it| it.had);
         let missed = boxes.marks.results_after(cursor.after, wanted.only_from);
-        let missed = missed.filter(move |it| it.first > had);
+        let missed = missed.filter(move |it| it.first() > had);
         let forgotten = missed.clone().map(|it| it.result).max().unwrap_or(0);
         let last_missed = missed.map(|it| Cursor::new(cursor.shard, it.at)).max();
         let unread = &feed[feed.partition_point(|it| it.0 <= cursor.after)..];

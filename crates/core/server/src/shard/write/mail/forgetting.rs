@@ -39,14 +39,17 @@ impl Leader {
                 }
             }
         }
-        let is_first =
-            (self.mail.boxes.of(session)).is_some_and(|it| it.spent.unlisted_until.is_none());
-        if is_first && !changes.is_empty() && self.ledger.version >= GroupVersion::V3 {
-            // It bars nothing, but sets what group version 2 forgot apart from these.
-            let (id, until, fate) = (CommandId::default(), WallTime(0), Fate::Unoffered);
-            changes.insert(0, Change::Spend(session, Spent { id, until, fate }));
+        if !changes.is_empty() {
+            self.note_unlisted(session, view);
         }
         (changes.into_iter()).for_each(|it| self.change_mail(it, view));
+    }
+
+    fn note_unlisted(&mut self, session: SessionId, view: &LeaderView<'_>) {
+        let noted = (self.mail.boxes.of(session)).and_then(|it| it.spent.unlisted_until);
+        if noted.is_none() && self.ledger.version >= GroupVersion::V4 {
+            self.change_mail(Change::NoteUnlisted(session), view);
+        }
     }
 
     /// For a cancel that has ended no letter, since a copy of its command may still be on its way.
@@ -62,6 +65,7 @@ impl Leader {
                 later(view.date, MAX_LIFE + MAX_CLOCK_LEAD),
                 Fate::barred_by(sender),
             );
+            self.note_unlisted(session, view);
             self.change_mail(Change::Spend(session, Spent { id, until, fate }), view);
         }
     }
@@ -143,9 +147,9 @@ impl Leader {
             true => heading.expires,
             false => heading.expires.max(later(progress.changed, ENDED_KEPT_FOR)),
         };
-        let numbers = (letter.change, letter.first_fed.unwrap_or(letter.change));
+        let (sender, number) = (&heading.sender.name, Some(letter.change));
         let result = (progress.result.as_ref())
-            .map(|_| Change::MissResult(heading.sender.name.clone(), Some(numbers)));
+            .map(|_| Change::MissResult(sender.clone(), number, letter.first_fed));
         [spend(until)].into_iter().chain(result).collect()
     }
 }

@@ -83,7 +83,7 @@ impl Leader {
         if is_unoffered {
             let may_have_arrived = true;
             self.take_step(session, batch, Step::Hold { may_have_arrived }, view);
-            if self.ledger.version >= GroupVersion::V3 {
+            if self.ledger.version >= GroupVersion::V4 {
                 self.take_step(session, batch, Step::Presume(()), view);
             }
         }
@@ -130,7 +130,7 @@ impl Leader {
         if let Some(mut spent) = forgotten {
             spent.fate = Fate::Answered;
             self.change_mail(Change::Spend(session, spent), view);
-            self.change_mail(Change::MissResult(ANY_SENDER.into(), None), view);
+            self.change_mail(Change::MissResult(ANY_SENDER.into(), None, None), view);
         }
         let heading = Batch::heading_without_a_sender(id, view.date);
         self.add_done_letter(session, heading, Some(result), view);
