@@ -23,8 +23,8 @@ pub struct Tuning {
     /// The manifest alone makes deleting an orphan from the archive safe. This is slack for an outside reader
     /// that has just listed it, and for our own mistakes, so it does not matter if a clock is wrong.
     pub orphan_grace: Duration,
-    /// Work that protects nothing gives way to the log for this long, and then goes on. Otherwise a disk that
-    /// is always slow would never compact, and its queries would have ever more segments to look in.
+    /// A compaction rests for at most this long in all, and then goes on at its usual pace. Otherwise a disk
+    /// that is always slow could fall ever further behind, and its queries have ever more segments to look in.
     pub give_way_for: Duration,
     /// Soon, since a start is the likeliest time for a disk to have changed.
     pub first_scrub_after: Duration,

@@ -10,9 +10,12 @@ use crate::lock;
 /// A sync on an idle disk takes a few milliseconds. One this long is half of the wait that we aim for.
 const SLOW_SYNC: Duration = Duration::from_millis(25);
 /// Long enough for a disk's cache to drain.
-const COMPACTIONS_REST: Duration = Duration::from_secs(5);
+const BUSY_FOR: Duration = Duration::from_secs(5);
+/// Compactions and purges slow down to this while the disk is busy. They never stop, since one slow sync in each
+/// `BUSY_FOR` keeps it busy for good. This is an eighth of their least usual pace.
+const COMPACTION_FLOOR_BYTES_PER_S: f64 = (4 << 20) as f64;
 
-/// Flushes cannot wait as compactions can, so they only slow down: to this much for each sync's length, between them.
+/// Flushes slow down to this much for each sync's length, between them.
 const FLUSH_BYTES_A_SYNC: f64 = (128 << 10) as f64;
 /// Quicker syncs than this do not slow them at all.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
@@ -53,10 +56,17 @@ impl IoPacer {
         lock(&self.0).last_felt = Some(Instant::now());
     }
 
-    pub fn stops_compactions(&self) -> bool {
-        lock(&self.0)
-            .last_felt
-            .is_some_and(|at| at.elapsed() < COMPACTIONS_REST)
+    pub fn is_disk_busy(&self) -> bool {
+        lock(&self.0).is_disk_busy(Instant::now())
+    }
+
+    /// Sleeps for up to `at_most`, after a compaction has moved `bytes` on a busy disk. Returns for how long.
+    pub fn slow_compaction(&self, bytes: u64, at_most: Duration) -> Duration {
+        let rest = at_most.min(lock(&self.0).compaction_rest(bytes, Instant::now()));
+        if !rest.is_zero() {
+            thread::sleep(rest);
+        }
+        rest
     }
 
     /// Sleeps, after a flush has written `bytes`, for longer the slower the log is.
@@ -67,6 +77,17 @@ impl IoPacer {
 }
 
 impl Syncs {
+    fn is_disk_busy(&self, now: Instant) -> bool {
+        self.last_felt.is_some_and(|at| now < at + BUSY_FOR)
+    }
+
+    fn compaction_rest(&self, bytes: u64, now: Instant) -> Duration {
+        match self.is_disk_busy(now) {
+            true => Duration::from_secs_f64(bytes as f64 / COMPACTION_FLOOR_BYTES_PER_S),
+            false => Duration::ZERO,
+        }
+    }
+
     fn flush_rest(&mut self, bytes: u64, now: Instant) -> Duration {
         let sync = self.last_took.max(
             self.under_way_since
@@ -89,6 +110,18 @@ impl Syncs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_compaction_on_a_busy_disk_rests_in_proportion_to_its_bytes() {
+        let (now, ms) = (Instant::now(), Duration::from_millis);
+        let syncs = Syncs {
+            last_felt: Some(now),
+            ..Syncs::default()
+        };
+        assert_eq!(syncs.compaction_rest(1 << 20, now), ms(250));
+        assert!(syncs.compaction_rest(1 << 10, now) < ms(1));
+        assert_eq!(syncs.compaction_rest(1 << 20, now + BUSY_FOR), ms(0));
+    }
 
     #[test]
     fn flushes_share_one_pace_that_falls_as_syncs_slow_and_never_stops() {

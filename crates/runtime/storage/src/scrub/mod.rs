@@ -204,7 +204,7 @@ impl<'a> Scrubber<'a> {
         for (place, _) in pieces {
             let (shared, is_verified) = (self.shared, self.is_verified());
             let mut pace = |bytes| {
-                let may_hurry = !is_verified && !shared.io_pacer.stops_compactions();
+                let may_hurry = !is_verified && !shared.io_pacer.is_disk_busy();
                 let bytes_per_s = if may_hurry {
                     HURRIED_BYTES_PER_S
                 } else {
