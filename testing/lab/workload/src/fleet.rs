@@ -9,7 +9,7 @@ use crate::{
     keys::{Amount, Interval, Keys, Seconds},
 };
 
-const MAX_VEHICLES: Vehicle = 25_000_000;
+const MAX_VEHICLES: Vehicle = 50_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Group {

@@ -245,7 +245,7 @@ fn an_invalid_setting_is_refused_with_its_reason() {
         ("sites = 5", "sites = 2", "needs 5 members"),
         ("sites = 5", "sites = 61", "from 1 to 60"),
         ("[3, 0, 1]", "[0]", "no home"),
-        ("count = 1000", "count = 25_000_001", "at most 25000000"),
+        ("count = 1000", "count = 50_000_001", "at most 50000000"),
         (
             "seed = 7",
             "seed = 7\nwan = { mbit_s = 0 }",

@@ -25,6 +25,7 @@ pub struct Second {
     pub second: usize,
     /// Of the reports due in this second, backlog excluded.
     pub count: u64,
+    pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
@@ -197,6 +198,7 @@ impl Waits {
             } = tally;
             let Summary {
                 count,
+                p50: p50_ms,
                 p99: p99_ms,
                 p999: p999_ms,
                 max: max_ms,
@@ -207,6 +209,7 @@ impl Waits {
             Second {
                 second,
                 count,
+                p50_ms,
                 p99_ms,
                 p999_ms,
                 max_ms,
