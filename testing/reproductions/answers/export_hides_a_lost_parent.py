@@ -9,27 +9,22 @@ import sys
 import time
 
 from group import is_refused, verdict
-from reader import Reader
 from rig import Rig
 
-group = Rig([1] * 5).found()
-for site in range(1, 6):
-    group.add(f"s{site}")
-time.sleep(20)  # Replicas move to the new servers.
-group.await_health()
+# With one server a site, no replica moves by itself. Servers 6 to 8 are there for the children.
+group = Rig([1] * 8).found()
 group.must("enroll", "van", "--home", "s1")
-voters = Reader(group, 1).get("directory")[1]["layout"]["shards"]["0"]["placement"]["target"]
-lost, kept = voters[:3], voters[3:]
+lost, kept = [1, 2, 3], [4, 5]
 assert group.send("van", range(10), via=lost[0])
-time.sleep(1)
+group.await_caught_up()
 group.power_off(*kept)
 since = int(time.time() * 1000)
 assert group.send("van", range(10, 20), via=lost[0])
-time.sleep(5)
+time.sleep(5)  # For 4 s, a silent server counts as present, and could be given a child.
 assert any(group.run("split", 0).returncode == 0 for _ in range(2))
 group.power_off(*lost)
 group.start(*kept)
-time.sleep(3)
+group.await_answers(*kept)
 print(said := group.must("unsafe-recover", *lost, "--yes"), end="")
 assert "abandoned" in group.run("query", "van").stderr, "the control failed"
 if "listing" in sys.argv:
@@ -41,9 +36,9 @@ if "listing" in sys.argv:
 
 
 def export(*flags):
-    done = group.run("export", f"{group.root}/out.parquet", *flags)
+    done = group.run("export", f"{group.root}/out.parquet", "--shards", 0, *flags)
     print("export", *flags, f"exited with {done.returncode}:", (done.stdout + done.stderr).strip())
-    return not is_refused(done, "abandoned")
+    return not is_refused(done, "abandoned (sessions 0000")
 
 
 while_idle = export()

@@ -19,6 +19,8 @@ import time
 from pathlib import Path
 from types import MappingProxyType
 
+from https import call
+
 BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
 TIMED_OUT = 124
 os.environ["WRENFIELD_UNPROTECTED_STORE"] = "1"  # Most cases' stores are folders.
@@ -61,6 +63,14 @@ def need(fact, otherwise):
     if not fact:
         sys.exit(f"set-up failed: {otherwise}")
     return fact
+
+
+def wait_for(what, is_true, seconds=90):
+    deadline = time.monotonic() + seconds
+    while not is_true():
+        if time.monotonic() > deadline:
+            sys.exit(f"set-up failed: timed out waiting for {what}")
+        time.sleep(0.3)
 
 
 def cannot_tell(why):
@@ -274,6 +284,25 @@ class Group:
             time.sleep(0.3)
         print((done := self.run("status")).stdout, done.stderr, flush=True)
         sys.exit("set-up failed: the group is not healthy")
+
+    def await_answers(self, *servers):
+        """Until each has opened its disk and says what it holds, which needs no quorum."""
+        for it in servers:
+            wait_for(f"server {it}", lambda it=it: call(self, it, "admin", "GET", "/v1/replicas")[0] == 200)
+
+    def await_caught_up(self):
+        """Until each running replica of each shard has saved all that its leader has committed."""
+
+        def has_caught_up(log):
+            running = (it for it in log["followers"] if it["server"] - self.renumbered in self.servers)
+            return log["followers"] and all(it["acked"] >= log["commit"] for it in running)
+
+        def all_have():
+            code, status = call(self, min(self.servers), "admin", "GET", "/v1/status")
+            shards = (it for name, it in status["logs"] if name != "control") if code == 200 else [None]
+            return all(it and has_caught_up(it["replica"]) for it in shards)
+
+        wait_for("every replica to catch up", all_have)
 
     def send(self, name, lines, via, patience=30):
         """Whether all were acknowledged."""

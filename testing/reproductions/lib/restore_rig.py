@@ -10,19 +10,10 @@ import shutil
 import subprocess as sp
 import sys
 import tempfile
-import time
 
-from group import claim_network, pieces_in
+from group import claim_network, pieces_in, wait_for
 from https import call
 from rig import Rig
-
-
-def wait_for(what, is_true, seconds=90):
-    deadline = time.monotonic() + seconds
-    while not is_true():
-        if time.monotonic() > deadline:
-            sys.exit(f"set-up failed: timed out waiting for {what}")
-        time.sleep(0.3)
 
 
 class Fleet(Rig):
