@@ -16,14 +16,21 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "testing/scheduler"))
 
-from scheduler import Ended, Job, Scheduler
+from scheduler import Ended, Job, Needs, Scheduler
 
 LOGS = Path("target/ci")
-KINDS = "builds", "computes", "serves", "serves_each"
+KINDS = {
+    "builds": Needs.NOTHING,
+    "computes": Needs.NOTHING,
+    "computes_each": Needs.A_TURN,
+    "serves": Needs.CORES,
+    "serves_each": Needs.CORES,
+}
 # Only so that a hung job is named. Builds and simulations have no limit, as they take hours on 2 cores.
 SERVING_TIMEOUT_S = 7200
 BEGAN = time.monotonic()
 SKIP = re.compile(r"(^|\.\.\. )skipped\b.*: ", re.MULTILINE)
+FAILURE = re.compile(r"^    (held|BROKEN|ERROR): |panicked at|gave up waiting|^error|FAILED")
 VERDICT = re.compile(r"    (held|BROKEN|skipped): ")
 
 
@@ -42,18 +49,19 @@ class Lane:
         return 0 < len(self.jobs) == sum(it.succeeded for it in self.ended)
 
     def job(self, *case: str) -> Job:
-        gives_way = self.kind in ("builds", "computes")
+        needs = KINDS[self.kind]
         path = "/".join([self.name, *(re.sub(r"[/ ]", "_", it) for it in case)])
         return Job(
             name=" ".join([self.name, *case]),
             command=[".ci/run", "--call", self.kind, self.name, *case],
             log=LOGS / f"{path}.log",
-            timeout_s=0 if gives_way else SERVING_TIMEOUT_S,
-            gives_way=gives_way,
+            timeout_s=SERVING_TIMEOUT_S if needs is Needs.CORES else 0,
+            needs=needs,
+            has_scratch=self.kind == "serves_each",
         )
 
     def plan(self) -> list[Job]:
-        if self.kind != "serves_each":
+        if not self.kind.endswith("_each"):
             return [self.job()]
         command = [".ci/run", "--call", self.kind, f"list_{self.name}"]
         listed = subprocess.run(command, capture_output=True, text=True)
@@ -109,6 +117,11 @@ def summarise(lanes: list[Lane]) -> None:
         outcome = "passed" if lane.has_passed else "FAILED"
         print(f"{lane.name:20} {len(lane.jobs):5} {lane.began_s:9.0f} {took_s:9.0f} {cpu_s:9.0f}  {outcome}")
     names = ", ".join(job.name for job in failed) or "none"
+    # Once more, since a service may keep only the end of this output.
+    for job in failed:
+        lines = job.log.read_text(errors="replace").splitlines()
+        why = [it.strip()[:300] for it in lines if FAILURE.search(it)][:3]
+        print(f"{job.name} failed:", *why, sep="\n    ")
     print(f"After {time.monotonic() - BEGAN:.0f} s, the jobs that failed were: {names}")
     counts = Counter(outcome_of(lane, it) for lane in lanes for it in lane.ended)
     print(f"jobs: {counts['passed']} passed, {counts['FAILED']} failed, {counts['skipped']} skipped")
@@ -117,7 +130,9 @@ def summarise(lanes: list[Lane]) -> None:
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     lanes = chosen_lanes(sys.argv[1:])
-    scheduler = Scheduler(int(os.environ.get("WRENFIELD_CI_AT_ONCE", 0)))
+    at_once = int(os.environ.get("WRENFIELD_CI_AT_ONCE", 0))
+    # Where the machine has other work, that may be on any core.
+    scheduler = Scheduler(at_once, confines=not at_once)
 
     def queue_ready_lanes() -> None:
         for lane in lanes.values():

@@ -1,5 +1,7 @@
 """One queue of jobs, longest first, that starts as many as the cores can carry."""
 
+import contextlib
+import enum
 import os
 import queue
 import subprocess
@@ -10,14 +12,13 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cores import Cores
+from scratch import scratch_for
+
 HERE = Path(__file__).resolve().parent
-# Servers work in bursts, and one that waits for a core looks slow to its peers. So a job is allotted this
-# many times its mean use. See journal/ci-in-one-queue.md.
-HEADROOM = 1.5
-# Even an idle group syncs to the one disk, and has hundreds of threads.
-MIN_CORES = 1.0
 # A group is busiest as it starts, so no two start together.
 STAGGER_S = 0.1
+CORES_A_TURN = 4
 
 
 @dataclass(frozen=True)
@@ -29,12 +30,21 @@ class Cost:
         return f"{self.wall_s:.0f} {self.cpu_s:.0f} {name}"
 
 
-# A job that has not been measured starts early and gets room to spare.
-UNKNOWN = Cost(wall_s=90, cpu_s=90)
+# A job that has not been measured starts early, and gets one core.
+UNKNOWN = Cost(wall_s=120, cpu_s=60)
 COSTS = {
     name: Cost(float(wall_s), float(cpu_s))
     for wall_s, cpu_s, name in (line.split(maxsplit=2) for line in (HERE / "costs").read_text().splitlines())
 }
+
+
+class Needs(enum.Enum):
+    """What a job waits for. Those with servers get cores of their own, and the rest use what is left idle."""
+
+    NOTHING = enum.auto()
+    # One of many that compute. If all began at once, the longest would get too small a share, and end last.
+    A_TURN = enum.auto()
+    CORES = enum.auto()
 
 
 @dataclass(eq=False)
@@ -44,8 +54,9 @@ class Job:
     log: Path
     timeout_s: int = 0
     environment: Mapping[str, str] = field(default_factory=dict)
-    # It only computes, at a low priority, so it needs no cores of its own.
-    gives_way: bool = False
+    needs: Needs = Needs.CORES
+    # It gets a TMPDIR of its own, usually in memory.
+    has_scratch: bool = True
 
     @property
     def expected(self) -> Cost:
@@ -59,20 +70,28 @@ class Ended:
     cost: Cost
 
 
+@dataclass
+class Running:
+    process: subprocess.Popen[bytes]
+    # Gives back its cores and deletes its scratch.
+    held: contextlib.ExitStack
+
+
 class Scheduler:
-    def __init__(self, at_once: int | None = None) -> None:
-        self.cores = len(os.sched_getaffinity(0))
+    def __init__(self, at_once: int | None = None, confines: bool = False) -> None:
+        self.cores = Cores(confines)
         self.at_once = at_once or sys.maxsize
         self.waiting: list[Job] = []
-        self.running: dict[Job, subprocess.Popen[bytes]] = {}
+        self.running: dict[Job, Running] = {}
         self.ended: queue.Queue[Ended] = queue.Queue()
 
     def close(self) -> None:
         """Ends the jobs that are still running."""
-        for process in self.running.values():
-            process.terminate()
-        for process in self.running.values():
-            process.wait()
+        for it in self.running.values():
+            it.process.terminate()
+        for it in self.running.values():
+            it.process.wait()
+            it.held.close()
 
     def add(self, job: Job) -> None:
         self.waiting.append(job)
@@ -80,36 +99,53 @@ class Scheduler:
     def run(self) -> Iterator[Ended]:
         """Yields each job as it ends. More may be added meanwhile."""
         while self.waiting or self.running:
-            job = max(self.waiting, key=lambda it: (it.gives_way, it.expected.wall_s), default=None)
-            # None overtakes a job that does not fit, or the heaviest would be left until last.
-            if job and self.ended.empty() and self.has_room_for(job):
+            if self.ended.empty() and (job := self.next_job()):
                 self.start(job)
-                time.sleep(STAGGER_S)
+                time.sleep(STAGGER_S * (job.needs is Needs.CORES))
             else:
                 ended = self.ended.get()
-                del self.running[ended.job]
+                self.running.pop(ended.job).held.close()
                 yield ended
 
-    def cores_for(self, job: Job) -> float:
-        wanted = HEADROOM * job.expected.cpu_s / max(job.expected.wall_s, 1)
-        return min(max(wanted, MIN_CORES), self.cores / 2)
+    def next_job(self) -> Job | None:
+        for needs in Needs:
+            alike = (it for it in self.waiting if it.needs is needs)
+            # None overtakes a job that does not fit, or the heaviest would be left until last.
+            job = max(alike, key=lambda it: it.expected.wall_s, default=None)
+            if job and self.has_room_for(job):
+                return job
+        return None
+
+    def cores_for(self, job: Job) -> int:
+        mean_use = job.expected.cpu_s / max(job.expected.wall_s, 1)
+        return self.cores.wanted_for(mean_use) if job.needs is Needs.CORES else 0
 
     def has_room_for(self, job: Job) -> bool:
-        jobs = [it for it in (*self.running, job) if not it.gives_way]
-        return len(jobs) <= self.at_once and sum(map(self.cores_for, jobs)) <= self.cores
+        alike = sum(it.needs is job.needs for it in self.running)
+        match job.needs:
+            case Needs.NOTHING:
+                return True
+            case Needs.A_TURN:
+                return alike < len(self.cores.all) / CORES_A_TURN
+            case Needs.CORES:
+                return alike < self.at_once and self.cores_for(job) <= len(self.cores.free)
 
     def start(self, job: Job) -> None:
         self.waiting.remove(job)
-        began = time.monotonic()
+        began, held = time.monotonic(), contextlib.ExitStack()
+        held.callback(self.cores.give_back, own := self.cores.take(self.cores_for(job)))
+        usable = ",".join(map(str, self.cores.usable_with(own)))
+        scratch = {"TMPDIR": held.enter_context(scratch_for(job.name))} if job.has_scratch else {}
         job.log.parent.mkdir(parents=True, exist_ok=True)
         with job.log.open("w") as log:
-            process = self.running[job] = subprocess.Popen(
-                [sys.executable, "-I", HERE / "supervise.py", str(job.timeout_s), *job.command],
-                env={**os.environ, **job.environment},
+            process = subprocess.Popen(
+                [sys.executable, "-I", HERE / "supervise.py", str(job.timeout_s), usable, *job.command],
+                env={**os.environ, **scratch, **job.environment},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=log,
             )
+        self.running[job] = Running(process, held)
 
         def await_end() -> None:
             cpu_s = float(process.communicate()[0] or 0)

@@ -1,6 +1,7 @@
 """Runs one job, ends whatever it left running, and prints the CPU seconds that all of it took.
 
-Usage: supervise.py TIMEOUT_S COMMAND... The job's output goes to standard error, and its exit status is ours.
+Usage: supervise.py TIMEOUT_S CORE,... COMMAND...
+The job's output goes to standard error, and its exit status is ours.
 With WRENFIELD_CI_PAUSES=1, the job's first process is paused now and then, while its children run on.
 """
 
@@ -49,7 +50,8 @@ def pause_at_random(job: int) -> None:
 
 
 def main() -> None:
-    timeout_s, *command = sys.argv[1:]
+    timeout_s, cores, *command = sys.argv[1:]
+    os.sched_setaffinity(0, map(int, cores.split(",")))
     # Orphans become our children, so their time is counted, and none escapes by starting a session.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     # Python ignores some of these, as a shell does for what it runs in the background, and that is inherited.

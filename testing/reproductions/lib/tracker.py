@@ -9,10 +9,12 @@ import tempfile
 import time
 
 CREDENTIALS = os.path.abspath("firmware/credentials.py")
+# All cases share one build.
+TARGET = os.path.abspath("target/tracker")
 
 with tempfile.TemporaryDirectory() as build:
     sp.run(
-        ["cargo", "build", "--quiet", "--release", "--locked", "--target-dir", build],
+        ["cargo", "build", "--quiet", "--release", "--locked", "--target-dir", TARGET],
         cwd="firmware",
         check=True,
     )
@@ -25,7 +27,7 @@ with tempfile.TemporaryDirectory() as build:
             "-",
             "-xnone",
             "-Wl,--whole-archive",
-            f"{build}/release/libwrenfield.a",
+            f"{TARGET}/release/libwrenfield.a",
             "-Wl,--no-whole-archive",
             "-Wl,--gc-sections",
             "-o",
