@@ -1,6 +1,6 @@
 # Bug 1112: `enroll --csv` enrols rows that are no vehicles
 
-Status: fixed in part. Found by a tester of readers' clients.
+Status: fixed, but for [a limit](../docs/limits.md#files). Found by a tester of readers' clients.
 
 Under a title row that begins `Name:`, it enrols the wrong column. It also enrols the repeated header of two joined files, and a `Total` row. It exits 0, and names are for life.
 

@@ -1,6 +1,6 @@
 # Bug 812: a shard that was given up made every list of vehicles fail for good
 
-Status: fixed. What is still refused cannot be answered rightly. Found by a review of the limits in the guides.
+Status: fixed. What is still refused cannot be answered rightly, and is among [the limits](../docs/limits.md#a-shard-that-has-been-given-up). Found by a review of the limits in the guides.
 
 `vehicles` listed the other shards and exited 1, and the API's stream broke off. Nothing that an operator did could end that.
 

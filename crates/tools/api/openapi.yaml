@@ -17,6 +17,9 @@ info:
     its reports, the feed, `/v1/directory`, `/v1/health` and this file. Pages and look-ups leave other vehicles out, so a page
     may be empty with more to come. Another vehicle's session, or a cursor for a shard with none of its own, gets 403.
 
+    Every integer has a `format`. The few that are `uint64` are random, and may be too large for a signed number or a double. So may
+    ids in the answers that are for diagnosis, such as the directory's `group`.
+
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
     server, after the time in `Retry-After`. Reads that exceed the group's capacity get it too. A caller may say in a
     `Wrenfield-Timeout-Ms` header how long it will wait, and a read is then dropped after that.
@@ -121,26 +124,30 @@ paths:
                 type: [object, "null"]
                 required: [reports, erased, name, last_heard, connected, revoked, supports, last_refusal]
                 properties:
-                  reports: { type: integer, description: "How many it has saved, expired and erased ones included." }
-                  erased: { type: integer, description: How many of the first of those have been erased. }
+                  reports: { type: integer, format: int64, description: "How many it has saved, expired and erased ones included." }
+                  erased: { type: integer, format: int64, description: How many of the first of those have been erased. }
                   name: { $ref: "#/components/schemas/Name" }
                   last_heard:
                     description: When its last saved packet came, to the second, and to which server.
                     type: [array, "null"]
-                    prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer }]
+                    prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
-                  key_replacements: { type: integer, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
+                  key_replacements: { type: integer, format: int32, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
                   alarm: { $ref: "#/components/schemas/Alarm" }
-                  supports: { type: integer, description: "The 16 bits that it declared with its latest ticket, or 0. Their meaning is the application's." }
+                  supports: { type: integer, format: int32, description: "The 16 bits that it declared with its latest ticket, or 0. Their meaning is the application's." }
+                  last_welcome:
+                    description: When a hello of it was last accepted, and at which server, as far as its shard's present leader remembers.
+                    type: [array, "null"]
+                    prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
                   last_refusal:
-                    description: As far as its shard's present leader remembers.
+                    description: As far as its shard's present leader remembers. If the session is not `revoked`, that reason is of a key which it no longer has.
                     type: [object, "null"]
                     properties:
                       why: { enum: [expired, superseded, revoked, gap, busy, over_quota, disk_full] }
                       at: { $ref: "#/components/schemas/Time" }
-                      via: { type: integer, description: The server that received it. }
+                      via: { type: integer, format: int32, description: The server that received it. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/sessions/{session}/reports:
@@ -154,20 +161,25 @@ paths:
 
         `since_ms` and `until_ms` narrow it to the shortest run that has every report dated between them. If dates have stepped
         back, that run may have others too. Give them again with each page.
+
+        Those dates are of receipt. With `made=true` the answer has instead only the reports that were made between them, so it may
+        have gaps. All that was received from `since_ms` on is read, and a page may be empty. Go on from `next` until there is none.
       parameters:
         - $ref: "#/components/parameters/session"
-        - { name: from, in: query, description: Start at this sequence number. The first is 0., schema: { type: integer, minimum: 0 } }
-        - { name: last, in: query, description: "Start this many before the end. Not with `from`.", schema: { type: integer, minimum: 0 } }
-        - { name: until, in: query, description: Stop before this sequence number., schema: { type: integer, minimum: 0 } }
+        - { name: from, in: query, description: Start at this sequence number. The first is 0., schema: { type: integer, format: int64, minimum: 0 } }
+        - { name: last, in: query, description: "Start this many before the end. Not with `from`.", schema: { type: integer, format: int64, minimum: 0 } }
+        - { name: until, in: query, description: Stop before this sequence number., schema: { type: integer, format: int64, minimum: 0 } }
         - { name: since_ms, in: query, description: "The earliest date. Not with `last`.", schema: { $ref: "#/components/schemas/Time" } }
         - { name: until_ms, in: query, description: "Stop before this date. Not with `last`.", schema: { $ref: "#/components/schemas/Time" } }
-        - { name: limit, in: query, description: The most reports in the answer., schema: { type: integer, minimum: 1 } }
+        - { name: made, in: query, description: "Have those dates go by `made_ms`, in the reports that have it.", schema: { type: boolean } }
+        - { name: limit, in: query, description: The most reports in the answer., schema: { type: integer, format: int64, minimum: 1 } }
       responses:
         "200":
           description: The reports.
           headers:
             Wrenfield-Perhaps-Incomplete: { description: A stream has this in the place of `perhaps_incomplete`., schema: { const: "true" } }
-            Wrenfield-Follows-Loss-Ms: { description: A stream has this in the place of `follows_loss_ms`., schema: { type: integer } }
+            Wrenfield-Perhaps-Received-Later: { description: A stream has this in the place of `perhaps_received_later`., schema: { const: "true" } }
+            Wrenfield-Follows-Loss-Ms: { description: A stream has this in the place of `follows_loss_ms`., schema: { type: integer, format: int64 } }
           content:
             application/json:
               schema:
@@ -175,9 +187,11 @@ paths:
                 required: [reports, end]
                 properties:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
-                  end: { type: integer, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
+                  end: { type: integer, format: int64, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
-                  follows_loss_ms: &follows_loss { type: integer, description: "The end of a restore's lost span, if the read begins in the 30 days after that. If every clock at the restore was slow, some lost reports belong in the answer." }
+                  follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a restore's lost span, if the read begins in the 30 days after that. If every clock at the restore was slow, some lost reports belong in the answer." }
+                  perhaps_received_later: { const: true, description: "No report was received between the dates, but some that came later were made between them, or may have been. Ask again with `made=true`." }
+                  next: { type: integer, format: int64, description: "With `made`, the next page's `from`. The last page has none." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
                   erased: &erased { const: true, description: Present if some of the reports asked for have been erased. }
             application/x-ndjson:
@@ -204,7 +218,7 @@ paths:
         - name: shard
           in: query
           description: Give a cursor for this shard alone, such as one whose reports have expired unread.
-          schema: { type: integer, minimum: 0 }
+          schema: { type: integer, format: int64, minimum: 0 }
         - name: share
           in: query
           description: |
@@ -236,7 +250,7 @@ paths:
         A cursor from before the group was restored from a backup is refused with 409, and the refusal `OtherHistory`.
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
-        - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 1 MiB. On a narrow link between servers, pages are smaller anyway.", schema: { type: integer, minimum: 0 } }
+        - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 1 MiB. On a narrow link between servers, pages are smaller anyway.", schema: { type: integer, format: int64, minimum: 0 } }
         - { name: names, in: query, description: "Whether to give vehicles' names. By default JSON has them, and the binary form does not.", schema: { type: boolean } }
         - name: until_ms
           in: query
@@ -253,13 +267,14 @@ paths:
                 properties:
                   next: { oneOf: [{ $ref: "#/components/schemas/Cursor" }, { type: "null" }] }
                   children: { type: array, minItems: 2, maxItems: 2, items: { $ref: "#/components/schemas/Cursor" } }
-                  read_until_ms: { type: integer, description: "Every report before this position has now been given. A position never falls, and is not a date." }
+                  read_until_ms: { type: integer, format: int64, description: "Every report before this position has now been given. A position never falls, and is not a date." }
                   end_ms:
                     type: [integer, "null"]
+                    format: int64
                     description: Every report acknowledged before the call lies before this position. Null if you are far behind, or the shard has split.
-                  history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
-                  kept_from_ms: { type: integer, description: "That point as a position, like `read_until_ms`. It is absent if none has expired, and before group version 3." }
-                  alarms: { type: integer, description: How many of the shard's vehicles say that it has lost reports. A limited reader is told only of its own that have reports in the page. It is left out if none does. }
+                  history_starts_ms: { type: integer, format: int64, description: The date up to which reports have expired. It is 0 if none has. }
+                  kept_from_ms: { type: integer, format: int64, description: "That point as a position, like `read_until_ms`. It is absent if none has expired, and before group version 3." }
+                  alarms: { type: integer, format: int64, description: How many of the shard's vehicles say that it has lost reports. A limited reader is told only of its own that have reports in the page. It is left out if none does. }
                   perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
                   follows_loss_ms: *follows_loss
                   reports:
@@ -305,8 +320,8 @@ paths:
               additionalProperties: false
               properties:
                 id: { $ref: "#/components/schemas/CommandId" }
-                issued_ms: { type: integer, description: "When it was first signed, so give a repeat the same dates. It may be at most 5 minutes ahead of the group's date." }
-                expires_ms: { type: integer, description: At most 30 days ahead. }
+                issued_ms: { type: integer, format: int64, description: "When it was first signed, so give a repeat the same dates. It may be at most 5 minutes ahead of the group's date." }
+                expires_ms: { type: integer, format: int64, description: At most 30 days ahead. }
                 setting: { type: string, pattern: "^[A-Za-z0-9._/-]{0,64}$", description: It replaces any of this name that the vehicle has yet to be offered. }
                 payload: { type: string, contentEncoding: base64, description: "Up to 1,024 bytes." }
                 vehicles:
@@ -461,7 +476,7 @@ paths:
           application/json:
             schema:
               type: object
-              properties: { age_s: { type: [integer, "null"], minimum: 1, description: Null keeps them for ever. } }
+              properties: { age_s: { type: [integer, "null"], format: int64, minimum: 1, description: Null keeps them for ever. } }
       responses: &command { "200": { $ref: "#/components/responses/Progress" }, default: { $ref: "#/components/responses/Problem" } }
 
   /v1/redundancy:
@@ -486,11 +501,11 @@ paths:
               type: object
               required: [id, servers, hold_s, is_for_a_wipe, revision]
               properties:
-                id: { type: integer, minimum: 0, description: "Random, and the same in each repeat." }
-                servers: { type: array, items: { type: integer } }
-                hold_s: { type: integer, minimum: 0, description: "0 ends their reservations, whatever the revision." }
+                id: { type: integer, format: int64, minimum: 0, description: "Random, and the same in each repeat." }
+                servers: { type: array, items: { type: integer, format: int32 } }
+                hold_s: { type: integer, format: int64, minimum: 0, description: "0 ends their reservations, whatever the revision." }
                 is_for_a_wipe: { type: boolean, description: "If so, only a restart on an empty disk ends them early." }
-                revision: { type: integer, minimum: 0, description: As `layout.reservations` gave it in the status that the caller judged. }
+                revision: { type: integer, format: int64, minimum: 0, description: As `layout.reservations` gave it in the status that the caller judged. }
       responses: *command
 
   /v1/quota:
@@ -505,9 +520,9 @@ paths:
               type: object
               required: [reports_per_s, bytes_per_s, backlog]
               properties:
-                reports_per_s: { type: integer, minimum: 1 }
-                bytes_per_s: { type: integer, minimum: 1 }
-                backlog: { type: integer, minimum: 0, description: Reports that a vehicle which has been quiet may save at once. }
+                reports_per_s: { type: integer, format: int64, minimum: 1 }
+                bytes_per_s: { type: integer, format: int64, minimum: 1 }
+                backlog: { type: integer, format: int64, minimum: 0, description: Reports that a vehicle which has been quiet may save at once. }
       responses: *command
 
   /v1/autosplit:
@@ -523,8 +538,8 @@ paths:
               required: [enabled, min_reports_per_s, window_s]
               properties:
                 enabled: { type: boolean }
-                min_reports_per_s: { type: integer, minimum: 1, description: A shard that takes fewer is not split for its load. }
-                window_s: { type: integer, minimum: 1, description: Nothing splits or moves for a load that has not lasted this long. Under 12 counts as 12. }
+                min_reports_per_s: { type: integer, format: int64, minimum: 1, description: A shard that takes fewer is not split for its load. }
+                window_s: { type: integer, format: int64, minimum: 1, description: Nothing splits or moves for a load that has not lasted this long. Under 12 counts as 12. }
       responses: *command
 
   /v1/placement:
@@ -556,7 +571,7 @@ paths:
         server reaches the same store, and that no history would be left behind. This call does not.
         A store that the root's mandate does not name is refused with 409 (`NotMandated`).
       parameters:
-        - { name: if_epoch, in: query, schema: { type: integer }, description: "Refuse unless the present settings have this epoch, or with 0 unless there are none." }
+        - { name: if_epoch, in: query, schema: { type: integer, format: int64 }, description: "Refuse unless the present settings have this epoch, or with 0 unless there are none." }
       requestBody:
         required: true
         content:
@@ -567,7 +582,7 @@ paths:
               properties:
                 url: { type: [string, "null"], description: The store of the sites that name no region., examples: ["s3://lake/eu?region=eu-west-3", "file:///mnt/lake"] }
                 regions: { type: object, additionalProperties: { type: string }, description: The store of each named region. }
-                after_s: { type: integer, minimum: 1, description: History moves once it is this old. }
+                after_s: { type: integer, format: int64, minimum: 1, description: History moves once it is this old. }
                 paused: { type: boolean, default: false, description: "The store is read, but no history is added or deleted. Small objects, such as footprints and some backups, are still written." }
                 unconfirmed: { type: array, items: { type: [string, "null"] }, default: [], description: "The regions whose stores stay paused, since a recovery kept them and they may be a thief's. The unnamed region is null." }
       responses: *command
@@ -595,24 +610,24 @@ paths:
               required: [url, token, step]
               properties:
                 url: { type: string }
-                token: { type: integer, description: "Random, and the same at every server." }
+                token: { type: integer, format: uint64, maximum: 18446744073709551615, description: "Random, and the same at every server." }
                 step:
                   oneOf:
                     - { enum: [write, delete, destroy, mark, claim, leave] }
-                    - { type: object, properties: { awaited: { type: object, properties: { shard: { type: integer } } } } }
-                    - { type: object, properties: { recall: { type: object, properties: { shard: { type: integer } } } } }
-                    - { type: object, properties: { find_restore: { type: object, properties: { next_root: { type: [integer, "null"] }, is_stolen: { type: boolean } } } } }
+                    - { type: object, properties: { awaited: { type: object, properties: { shard: { type: integer, format: int64 } } } } }
+                    - { type: object, properties: { recall: { type: object, properties: { shard: { type: integer, format: int64 } } } } }
+                    - { type: object, properties: { find_restore: { type: object, properties: { next_root: { type: [integer, "null"], format: int32 }, is_stolen: { type: boolean } } } } }
                     - { type: object, properties: { find_move: { type: object, properties: { unnoted: { type: [array, "null"] } } } } }
-                    - { type: object, properties: { recall_keys: { type: object, properties: { root: { type: integer }, log_number: { type: integer }, after: { type: [string, "null"] } } } } }
-                    - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer } } } } }
-                    - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
-                    - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
+                    - { type: object, properties: { recall_keys: { type: object, properties: { root: { type: integer, format: int32 }, log_number: { type: integer, format: int64 }, after: { type: [string, "null"] } } } } }
+                    - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer, format: uint64, maximum: 18446744073709551615 } } } } }
+                    - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer, format: int64 } } } } }
+                    - { type: object, properties: { read: { type: object, properties: { writer: { type: integer, format: int64 } } } } }
       responses:
         "200":
           description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, departure: { type: object }, backed_up: { type: array, items: { type: integer } }, keys: { type: array, items: { type: object } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
+              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer, format: int32 } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, credentials: { type: array, items: { type: object } }, restored: { type: object }, departure: { type: object }, backed_up: { type: array, items: { type: integer, format: int64 } }, keys: { type: array, items: { type: object } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"], format: int64 } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:
@@ -650,7 +665,7 @@ paths:
             schema:
               type: object
               required: [id]
-              properties: { id: { type: integer, minimum: 0, description: Chosen at random. Calls with the same id are one rekey. } }
+              properties: { id: { type: integer, format: int64, minimum: 0, description: Chosen at random. Calls with the same id are one rekey. } }
       responses: *command
 
   /v1/rekey/fresh:
@@ -682,6 +697,7 @@ paths:
               properties:
                 writer:
                   type: integer
+                  format: int64
                   minimum: 1
                   description: A session takes nothing from a lower one than it has seen. At most 60 more than the date in seconds.
                 parts:
@@ -694,7 +710,7 @@ paths:
                     required: [session]
                     properties:
                       session: { $ref: "#/components/schemas/Session" }
-                      next: { type: integer, minimum: 0, description: The sequence number of its first report. }
+                      next: { type: integer, format: int64, minimum: 0, description: The sequence number of its first report. }
                       hash: { $ref: "#/components/schemas/RunningHash" }
                       reports: { type: array, maxItems: 255, items: { type: string, contentEncoding: base64, description: "1 to 1,024 bytes." } }
       responses:
@@ -817,7 +833,7 @@ paths:
         - name: renew
           in: query
           description: The very key that was revoked is refused with 409 (`KeyRevoked`). To trust it again, give that refusal's `key_serial` here.
-          schema: { type: integer }
+          schema: { type: integer, format: int64 }
       requestBody:
         required: true
         content:
@@ -888,9 +904,9 @@ paths:
               type: object
               required: [below]
               properties:
-                below: { type: integer, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
+                below: { type: integer, format: int64, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                commands_before_ms: { type: integer, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is not taken for a repeat of a call from before a blackout. It needs group version 3." }
+                commands_before_ms: { type: integer, format: int64, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is not taken for a repeat of a call from before a blackout. It needs group version 3." }
       responses: *command
 
   /v1/sessions/{session}/purge:
@@ -921,7 +937,7 @@ paths:
                   undeleted: { type: string, description: "The folder of a restore's first checkpoints, if it still has any and may not delete them." }
                   is_wiped: { type: boolean, description: It has no bytes of any shard but those in `on_disk`. }
                   on_disk: { type: array, description: "The logs that it holds, or has yet to delete." }
-                  directory_version: { type: integer, description: The latest that it has heard of. }
+                  directory_version: { type: integer, format: int64, description: The latest that it has heard of. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/wiped:
@@ -935,7 +951,7 @@ paths:
           application/json:
             schema:
               oneOf:
-                - { type: object, required: [server], properties: { server: { type: integer } } }
+                - { type: object, required: [server], properties: { server: { type: integer, format: int32 } } }
                 - { type: object, required: [store], properties: { store: { type: string } } }
                 - { const: earlier_stores }
                 - { type: object, required: [earlier_disks], properties: { earlier_disks: { type: "null" } }, description: "Clears `has_earlier_disks`. It needs group version 3." }
@@ -958,7 +974,7 @@ paths:
             schema:
               type: object
               required: [id]
-              properties: { id: { type: integer, minimum: 0, description: Chosen at random. Calls with the same id are one compaction. } }
+              properties: { id: { type: integer, format: int64, minimum: 0, description: Chosen at random. Calls with the same id are one compaction. } }
       responses: *command
 
   /v1/lost-history:
@@ -985,7 +1001,7 @@ paths:
                   required: [name, site, addresses, draining]
                   properties:
                     name: { type: string }
-                    site: { type: integer }
+                    site: { type: integer, format: int32 }
                     addresses:
                       description: Each is `host:port`.
                       type: object
@@ -1022,7 +1038,7 @@ paths:
       description: >-
         It is done once both are open. A split whose servers are not all up is dropped after 20 s,
         and a repeat then begins another.
-      parameters: [{ name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }]
+      parameters: [{ name: shard, in: path, required: true, schema: { type: integer, format: int64, minimum: 0 } }]
       responses: *command
 
   /v1/sites/{site}/shard:
@@ -1031,8 +1047,8 @@ paths:
       summary: Start the log of a shard for a new site's vehicles
       description: It serves nothing until the root key has confirmed its prefix, and is dropped if that is not claimed within a minute. `wrenfield add` does all of this.
       parameters:
-        - { name: site, in: path, required: true, schema: { type: integer } }
-        - { name: prefix, in: query, description: A reserved prefix that the site had before a restore., schema: { type: integer } }
+        - { name: site, in: path, required: true, schema: { type: integer, format: int32 } }
+        - { name: prefix, in: query, description: A reserved prefix that the site had before a restore., schema: { type: integer, format: int32 } }
       responses: *command
 
   /v1/prefixes:
@@ -1068,12 +1084,12 @@ components:
     certificate: { type: mutualTLS }
   parameters:
     session: { name: session, in: path, required: true, schema: { $ref: "#/components/schemas/Session" } }
-    server: { name: id, in: path, required: true, schema: { type: integer, minimum: 1, maximum: 65535 } }
+    server: { name: id, in: path, required: true, schema: { type: integer, format: int32, minimum: 1, maximum: 65535 } }
   schemas:
     Session: { type: string, pattern: "^[0-9a-f]{16}$" }
     Name: { type: [string, "null"], pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: What the vehicle was enrolled as. Null if it has never been registered. }
-    InitialVoters: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
-    Time: { type: integer, minimum: 0 }
+    InitialVoters: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, format: uint64, maximum: 18446744073709551615, minimum: 0 } } } }
+    Time: { type: integer, format: int64, minimum: 0 }
     CommandId: { type: string, pattern: "^[0-9a-f]{32}$", description: "Chosen by the sender, at random or from a key of its own." }
     Commands:
       type: object
@@ -1111,7 +1127,7 @@ components:
               error: { type: string }
         next: { type: array, items: { type: string }, description: Only in the feed. }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
-    KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased." }
+    KeptFrom: { type: integer, format: int64, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased." }
     PerhapsIncomplete:
       type: boolean
       description: |
@@ -1122,8 +1138,8 @@ components:
       description: The vehicle's word that the group has lost some of its reports, which nothing can check. Left out if there is none.
       required: [found, acknowledged, raised_ms]
       properties:
-        found: { type: integer, description: How many reports the group had. Sequence numbers from here on have been given out again. }
-        acknowledged: { type: integer, description: "How many the vehicle says were acknowledged. If that is no more, it says that they were other reports." }
+        found: { type: integer, format: int64, description: How many reports the group had. Sequence numbers from here on have been given out again. }
+        acknowledged: { type: integer, format: int64, description: "How many the vehicle says were acknowledged. If that is no more, it says that they were other reports." }
         raised_ms: { $ref: "#/components/schemas/Time" }
     Vehicle:
       type: object
@@ -1131,11 +1147,11 @@ components:
       properties:
         name: { $ref: "#/components/schemas/Name" }
         session: { $ref: "#/components/schemas/Session" }
-        reports: { type: integer, description: "How many it has saved, counting any that are no longer kept." }
-        last_heard_ms: { type: [integer, "null"], description: "When its last report came, to the second." }
+        reports: { type: integer, format: int64, description: "How many it has saved, counting any that are no longer kept." }
+        last_heard_ms: { type: [integer, "null"], format: int64, description: "When its last report came, to the second." }
         connected: { type: boolean }
         revoked: { type: boolean }
-        key_replacements: { type: integer, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240. Left out if it is 0." }
+        key_replacements: { type: integer, format: int32, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240. Left out if it is 0." }
         perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
         alarm: { $ref: "#/components/schemas/Alarm" }
         latest: { $ref: "#/components/schemas/Report" }
@@ -1155,10 +1171,10 @@ components:
         required: [status]
         properties:
           status: { enum: [saved, try_again, over_quota, passed, conflict, gap, fenced, not_given, revoked] }
-          next: { type: integer, description: "With `saved`, `passed`, `conflict` and `gap`: how many reports the session has." }
+          next: { type: integer, format: int64, description: "With `saved`, `passed`, `conflict` and `gap`: how many reports the session has." }
           hash: { $ref: "#/components/schemas/RunningHash" }
-          retry_after_ms: { type: integer, description: With `try_again` and `over_quota`. }
-          writer: { type: integer, description: "With `fenced`: the one that has taken over. For a claim, which is a part with `next` 1099511627775 and a hash of zeros, it may be the caller's own number." }
+          retry_after_ms: { type: integer, format: int64, description: With `try_again` and `over_quota`. }
+          writer: { type: integer, format: int64, description: "With `fenced`: the one that has taken over. For a claim, which is a part with `next` 1099511627775 and a hash of zeros, it may be the caller's own number." }
     Replacement:
       type: object
       required: [name, session, key, workshop, at_ms, first_seq, key_replacements, state, revoked]
@@ -1168,15 +1184,15 @@ components:
         key: { type: string, description: A fingerprint of the new key. }
         workshop: { type: string }
         at_ms: { $ref: "#/components/schemas/Time" }
-        first_seq: { type: integer, description: The first sequence number that the new tracker could write. }
-        key_replacements: { type: integer, description: "The session's count of replaced keys, with this one." }
+        first_seq: { type: integer, format: int64, description: The first sequence number that the new tracker could write. }
+        key_replacements: { type: integer, format: int32, description: "The session's count of replaced keys, with this one." }
         state: { enum: [current, superseded, undone] }
         revoked: { type: boolean, description: Whether the vehicle is revoked now. }
     Report:
       type: object
       required: [seq, received_ms, payload]
       properties:
-        seq: { type: integer }
+        seq: { type: integer, format: int64 }
         received_ms: { $ref: "#/components/schemas/Time" }
         made_ms: { $ref: "#/components/schemas/Time", description: "When its vehicle says that it was made. It is left out unless that is before `received_ms`." }
         payload: { type: string, contentEncoding: base64 }
@@ -1192,7 +1208,7 @@ components:
               waiting_for:
                 description: The logs that have yet to carry it out.
                 type: array
-                items: { oneOf: [{ const: control }, { type: object, required: [shard], properties: { shard: { type: integer } } }] }
+                items: { oneOf: [{ const: control }, { type: object, required: [shard], properties: { shard: { type: integer, format: int64 } } }] }
     Diagnosis:
       description: For people and for `wrenfield status`. Its fields may change from one release to the next.
       content: { application/json: { schema: { type: object } } }

@@ -42,6 +42,9 @@ pub struct Summary {
         skip_serializing_if = "since_v2::is_left_out"
     )]
     pub alarm: Option<Alarm>,
+    /// When a hello of it was last accepted, and at which server, as far as its shard's present leader remembers.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub last_welcome: Option<(WallTime, ServerId)>,
 }
 
 impl Summary {

@@ -28,6 +28,8 @@ pub struct ReportsQuery {
     pub since_ms: Option<WallTime>,
     /// Leave out the reports after the last that has an earlier date than this.
     pub until_ms: Option<WallTime>,
+    /// Give only the reports that were made between those dates, whenever they were received. See [`Page::next`].
+    pub made: Option<bool>,
 }
 
 impl ReportsQuery {
@@ -80,6 +82,12 @@ pub struct Page {
         skip_serializing_if = "Option::is_none"
     )]
     pub follows_loss: Option<WallTime>,
+    /// No report was received between the dates, but some that came later were made between them, or may have been.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub perhaps_received_later: bool,
+    /// With [`ReportsQuery::made`], which leaves gaps: the next page's `from`, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<u64>,
 }
 
 /// One saved report of a session.
@@ -98,6 +106,13 @@ pub struct Report {
     pub payload: Bytes,
 }
 
+impl Report {
+    /// When it was made, as far as that is known. It is never after it was received.
+    pub fn made_or_received(&self) -> WallTime {
+        self.made.unwrap_or(self.received)
+    }
+}
+
 impl From<types::Page> for Page {
     fn from(page: types::Page) -> Self {
         let convert = |it: types::Report| Report {
@@ -113,6 +128,8 @@ impl From<types::Page> for Page {
             erased: page.erased,
             perhaps_incomplete: page.perhaps_incomplete,
             follows_loss: None,
+            perhaps_received_later: false,
+            next: None,
         }
     }
 }

@@ -891,6 +891,8 @@ mod tests {
             erased: false,
             perhaps_incomplete: false,
             follows_loss: None,
+            perhaps_received_later: false,
+            next: None,
         }
     }
 

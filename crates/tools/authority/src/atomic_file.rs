@@ -40,7 +40,7 @@ impl AtomicFile {
     }
 
     /// What a process that ended now would leave behind.
-    pub fn hidden_name(&self) -> Option<&Path> {
+    pub fn draft_name(&self) -> Option<&Path> {
         self.draft.as_deref()
     }
 
@@ -57,13 +57,13 @@ impl AtomicFile {
             .map_err(Error::io("write", &self.path))
     }
 
-    /// Gives it a hidden one, if it has none.
+    /// Gives it a draft's name, if it has none.
     fn take_name(&mut self) -> io::Result<TempPath> {
         if let Some(name) = self.draft.take() {
             return Ok(name);
         }
         let link = |name: &Path| link(self.file.get_ref(), name);
-        Ok(tempfile::Builder::new()
+        Ok(draft_namer()
             .make_in(folder_of(&self.path), link)?
             .into_temp_path())
     }
@@ -122,11 +122,18 @@ fn begin(folder: &Path, mode: u32) -> io::Result<(File, Option<TempPath>)> {
     {
         return Ok((file, None));
     }
-    let (file, name) = tempfile::Builder::new()
+    let (file, name) = draft_namer()
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(folder)?
         .into_parts();
     Ok((file, Some(name)))
+}
+
+/// A kill can leave a draft that has a name, so that is one which a listing shows.
+fn draft_namer() -> tempfile::Builder<'static, 'static> {
+    let mut namer = tempfile::Builder::new();
+    namer.prefix("wrenfield-").suffix(".unfinished");
+    namer
 }
 
 fn link(file: &File, name: &Path) -> io::Result<()> {
@@ -178,14 +185,17 @@ mod tests {
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 
-    /// On NFS a file has its hidden name from the start, and not only once it is synced.
+    /// On NFS a file has its name from the start, and not only once it is synced.
     #[test]
-    #[should_panic(expected = "a hidden file is left")]
-    fn known_issue_935_a_named_draft_that_is_never_dropped_leaves_nothing_behind() {
+    fn a_named_draft_that_is_never_dropped_shows_in_a_listing_as_unfinished() {
         let folder = tempfile::tempdir().unwrap();
         let mut file = AtomicFile::of(&folder.path().join("all.parquet")).unwrap();
         file.sync().unwrap();
-        let left = fs::read_dir(folder.path()).unwrap().count();
-        assert_eq!(left, 0, "a hidden file is left");
+        let left = fs::read_dir(folder.path()).unwrap().next().unwrap();
+        let name = left.unwrap().file_name().into_string().unwrap();
+        assert!(
+            !name.starts_with('.') && name.ends_with(".unfinished"),
+            "{name}"
+        );
     }
 }

@@ -13,16 +13,24 @@ pub struct Skipper {
     session: SessionId,
     since: Option<WallTime>,
     until: Option<WallTime>,
+    /// The dates are of when reports were made.
+    made: bool,
     /// The last loss that was named. From the first on, the servers are not told of the dates.
     skipped: Option<Gap>,
 }
 
 impl Skipper {
-    pub fn new(session: SessionId, since: Option<WallTime>, until: Option<WallTime>) -> Self {
+    pub fn new(
+        session: SessionId,
+        since: Option<WallTime>,
+        until: Option<WallTime>,
+        made: bool,
+    ) -> Self {
         Self {
             session,
             since,
             until,
+            made,
             skipped: None,
         }
     }
@@ -32,14 +40,19 @@ impl Skipper {
         server: &Client,
         start: Start,
     ) -> impl Iterator<Item = Result<Page, api::Error>> {
-        let [since, until] = [self.since, self.until].map(|it| it.filter(|_| self.asks_by_date()));
+        // A report may be received any time after it was made. A read with no date would not be told of a lost span.
+        let until = self.made.then_some(WallTime(u64::MAX)).or(self.until);
+        let [since, until] = [self.since, until].map(|it| it.filter(|_| self.asks_by_date()));
         server.pages_between(self.session, start, since, until)
     }
 
     /// Whether a report of those pages belongs in the answer.
     pub fn wants(&self, report: &Report) -> bool {
         let dates = self.since.unwrap_or_default()..self.until.unwrap_or(WallTime(u64::MAX));
-        self.asks_by_date() || dates.contains(&report.received)
+        match self.made {
+            true => dates.contains(&report.made_or_received()),
+            false => self.asks_by_date() || dates.contains(&report.received),
+        }
     }
 
     /// Where the query goes on, if anywhere, after the page at `start` has failed. Only a loss is passed over.

@@ -89,10 +89,8 @@ impl VehicleStatus {
             .as_ref()
             .filter(|it| it.connected || it.revoked)
         else {
-            lines.push((
-                "state",
-                "has never connected; check its credentials, and where it sends to".into(),
-            ));
+            lines.push(("state", self.why_it_has_not_connected().into()));
+            lines.extend(self.summary.iter().flat_map(|it| self.about_contact(it)));
             lines.extend(self.about_commands());
             return lines;
         };
@@ -133,16 +131,42 @@ impl VehicleStatus {
                 .iter()
                 .map(|why| ("last report", format!("cannot be read: {why}"))),
         );
-        let refusal = summary.last_refusal.map(|it| {
-            format!(
-                "{}: {}",
-                self.when_and_where(it.at, it.via),
-                explain(it.why)
-            )
-        });
-        lines.push(("last refusal", refusal.unwrap_or("none known".into())));
+        lines.extend(self.about_contact(summary));
         lines.extend(self.about_commands());
         lines
+    }
+
+    /// A leader forgets welcomes, so to know of none rules nothing out.
+    fn why_it_has_not_connected(&self) -> &'static str {
+        match self.summary.as_ref().and_then(|it| it.last_welcome) {
+            Some(_) => {
+                "has never connected, though its hello was accepted, so its credentials and its address are right. Is \
+                 something dropping the group's replies?"
+            }
+            None => {
+                "has never connected, and no hello of it is known to have been accepted. It may be switched off, or \
+                 have a wrong address, wrong credentials or a blocked path"
+            }
+        }
+    }
+
+    fn about_contact(&self, summary: &Summary) -> Vec<(&'static str, String)> {
+        let keys = (summary.key_replacements > 0).then(|| {
+            let is_many = summary.key_replacements >= Summary::MANY_KEY_REPLACEMENTS;
+            let count = summary.key_replacements.min(Summary::MANY_KEY_REPLACEMENTS);
+            let at_least = if is_many { "at least " } else { "" };
+            format!("replaced {at_least}{}", text::count(count, "time"))
+        });
+        let welcome = (summary.last_welcome).map(|(at, via)| self.when_and_where(at, via));
+        let refusal = summary.last_refusal.map_or("none known".into(), |it| {
+            let when = self.when_and_where(it.at, it.via);
+            format!("{when}: {}", explain(it.why, summary))
+        });
+        known([
+            ("key", keys),
+            ("last welcome", welcome),
+            ("last refusal", Some(refusal)),
+        ])
     }
 
     fn about_commands(&self) -> Vec<(&'static str, String)> {
@@ -155,10 +179,7 @@ impl VehicleStatus {
         let next = (pending.first())
             .map(|it| format!("{} pending; the first is {}", pending.len(), about(it)));
         let last = ended.into_iter().max_by_key(|it| it.changed_ms).map(about);
-        let lines = [("commands", next), ("last command", last)].into_iter();
-        lines
-            .filter_map(|(heading, text)| Some((heading, text?)))
-            .collect()
+        known([("commands", next), ("last command", last)])
     }
 
     fn about_alarm(&self, alarm: Option<api::Alarm>) -> String {
@@ -201,6 +222,12 @@ impl VehicleStatus {
     }
 }
 
+fn known<const N: usize>(lines: [(&str, Option<String>); N]) -> Vec<(&str, String)> {
+    (lines.into_iter())
+        .filter_map(|(heading, text)| Some((heading, text?)))
+        .collect()
+}
+
 pub fn excerpt(Report { payload, .. }: &Report) -> String {
     let shown = escape::text(&payload[..payload.len().min(PAYLOAD_BYTES_SHOWN)]);
     shown
@@ -211,9 +238,13 @@ pub fn excerpt(Report { payload, .. }: &Report) -> String {
         }
 }
 
-fn explain(why: Dropped) -> &'static str {
+fn explain(why: Dropped, summary: &Summary) -> &'static str {
     match why {
-        Dropped::Revoked => "it has been revoked",
+        Dropped::Revoked if summary.revoked => "it has been revoked",
+        Dropped::Revoked if summary.key_replacements > 0 => {
+            "it came under a key that has been replaced. Is the old tracker still sending?"
+        }
+        Dropped::Revoked => "it came under another key than the one that is registered",
         Dropped::Expired => {
             "its ticket had expired. It should handshake, unless that was somebody's replay"
         }

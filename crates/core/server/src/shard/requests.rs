@@ -220,9 +220,9 @@ impl Shard {
                 return Ok(());
             }
         };
-        let last_refusal = match wanted {
+        let recalled = match wanted {
             Wanted::Query(Query::Summary { session, .. }) => leader.refusals.last(session),
-            _ => None,
+            _ => Default::default(),
         };
         let deadline = cx.now
             + time_left
@@ -234,7 +234,7 @@ impl Shard {
             requester,
             call: id,
             wanted,
-            last_refusal,
+            recalled,
             kept_from: None,
             erased: false,
             deadline,

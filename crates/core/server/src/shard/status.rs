@@ -103,10 +103,18 @@ impl Shard {
     fn turned_away(&self, cx: &Context) -> Option<Vec<TurnedAway>> {
         let leader = self.leader.as_ref()?;
         let lately = leader.refusals.lately_turned_away(cx.clock.date(cx.now)?);
+        // Earlier command lines would take that reason for the quota.
+        let has_another_key = |id| {
+            cx.directory().group_version() >= directory::GroupVersion::V4
+                && (self.index.as_ref().and_then(|it| it.session(id))).is_some_and(|it| !it.revoked)
+        };
         let describe = |(session, why)| TurnedAway {
             session,
             name: self.name_of(session),
-            why,
+            why: match why {
+                crate::Dropped::Revoked if has_another_key(session) => crate::Dropped::Superseded,
+                why => why,
+            },
         };
         Some(lately.into_iter().map(describe).collect())
     }

@@ -13,6 +13,7 @@ mod dated_run;
 mod failure;
 mod gateways;
 mod inherited_flags;
+mod late_reports;
 mod metrics;
 mod old_readers;
 mod pipeline;

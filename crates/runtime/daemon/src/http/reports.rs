@@ -1,5 +1,7 @@
 //! The calls that read reports: one session's, as a page or a stream, and the whole fleet's feed.
 
+use std::ops::Range;
+
 use api::{
     Cursor, Page, ReportsQuery, Start, WallTime,
     feed::{
@@ -27,7 +29,7 @@ use super::{
     caller::{Api, Caller},
     dated_run::DatedRun,
     failure::{Failure, Reply},
-    inherited_flags,
+    inherited_flags, late_reports,
     queries::{MAX_WAITS, ask},
     routing,
     session_path::Session,
@@ -55,7 +57,7 @@ pub async fn of_session(
         query.until.unwrap_or(u64::MAX),
         query.limit.map_or(u64::MAX, u64::from),
     );
-    let mut run = None;
+    let (mut run, mut made, mut received) = (None, None, None);
     if query.since_ms.is_some() || query.until_ms.is_some() {
         let Start::From(from) = &mut start else {
             return Err(invalid("give `last` or times, but not both"));
@@ -65,7 +67,12 @@ pub async fn of_session(
         if until <= since {
             return Err(invalid("give an `until_ms` that is later than `since_ms`"));
         }
-        let found = run.insert(DatedRun::find(&caller, session, since..until, *from).await?);
+        // A report may be received any time after it was made.
+        let dates = match query.made {
+            Some(true) => made.insert(since..until).start..WallTime(u64::MAX),
+            _ => received.insert(since..until).clone(),
+        };
+        let found = run.insert(DatedRun::find(&caller, session, dates, *from).await?);
         *from = found.span.first.max(*from);
     }
     let follows_loss = run.as_ref().and_then(|it| it.span.follows_loss);
@@ -75,6 +82,7 @@ pub async fn of_session(
         next: Some(start),
         until,
         run,
+        made,
         left,
     };
     // Read before the status is sent, so that a shard that is down is a 503 and not a broken stream.
@@ -82,9 +90,14 @@ pub async fn of_session(
         .next(0)
         .await?
         .expect("there is a first page, if only an empty one");
+    let perhaps_received_later = match received.filter(|_| first.reports.is_empty()) {
+        Some(dates) => late_reports::may_exist(&pages.caller, session, first.end, dates).await,
+        None => false,
+    };
     if !is_stream {
         return Ok(Json(Page {
             follows_loss,
+            perhaps_received_later,
             ..first
         })
         .into_response());
@@ -92,6 +105,7 @@ pub async fn of_session(
     // A line of a new kind would break readers that take every line they do not know for a report.
     let flag = (first.perhaps_incomplete).then_some([("wrenfield-perhaps-incomplete", "true")]);
     let loss = follows_loss.map(|it| [("wrenfield-follows-loss-ms", it.0)]);
+    let late = perhaps_received_later.then_some([("wrenfield-perhaps-received-later", "true")]);
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
         let page = if first.is_some() {
             first
@@ -103,6 +117,7 @@ pub async fn of_session(
     Ok((
         flag,
         loss,
+        late,
         [(CONTENT_TYPE, STREAM)],
         Body::from_stream(lines),
     )
@@ -116,6 +131,8 @@ struct Pages {
     next: Option<Start>,
     until: u64,
     run: Option<DatedRun>,
+    /// Only the reports that were made between these dates are wanted.
+    made: Option<Range<WallTime>>,
     /// How many more reports the caller's limit allows.
     left: u64,
 }
@@ -130,7 +147,8 @@ impl Pages {
         } else {
             u64::MAX
         };
-        let limit = self.left.min(in_range).try_into().unwrap_or(u32::MAX);
+        let most = self.made.as_ref().map_or(self.left, |_| u64::MAX);
+        let limit = most.min(in_range).try_into().unwrap_or(u32::MAX);
         let session = self.session;
         let query = Query::Reports {
             session,
@@ -147,12 +165,22 @@ impl Pages {
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
         page.reports.retain(|report| report.seq < self.until);
+        let after_the_last = |page: &Page| page.reports.last().map(|report| report.seq + 1);
+        let mut page = Page::from(page);
+        let mut after = after_the_last(&page);
+        if let Some(dates) = &self.made {
+            (page.reports).retain(|it| dates.contains(&it.made_or_received()));
+            if page.reports.len() as u64 > self.left {
+                page.reports.truncate(self.left as usize);
+                after = after_the_last(&page);
+            }
+            page.next = after.filter(|it| *it < self.until);
+        }
         self.left = self.left.saturating_sub(page.reports.len() as u64);
-        let after = page.reports.last().map(|report| report.seq + 1);
         self.next = after
             .filter(|after| *after < self.until && self.left > 0)
             .map(Start::From);
-        Ok(Some(page.into()))
+        Ok(Some(page))
     }
 }
 

@@ -423,6 +423,34 @@ fn a_refusal_reaches_the_caller_as_it_was_given() {
     }
 }
 
+/// Bug 3015. A generated client gives 32 bits to an integer that has no format.
+#[test]
+fn every_integer_in_the_description_has_a_width_and_times_have_64_bits() {
+    use yaml_rust2::Yaml;
+
+    fn check(name: &str, node: &Yaml) -> usize {
+        let is_integer = |it: &Yaml| it.as_str() == Some("integer");
+        let types = node["type"].as_vec().into_iter().flatten();
+        if types.chain([&node["type"]]).any(is_integer) {
+            let is_small = !(name == "Time" || name.ends_with("_ms") || name.ends_with("seq"));
+            match node["format"].as_str() {
+                Some("int64" | "uint64") => {}
+                Some("int32") if is_small => {}
+                format => panic!("{name} has the format {format:?}"),
+            }
+            return 1;
+        }
+        let name_of = |key: &Yaml| node["name"].as_str().or(key.as_str()).map(String::from);
+        let fields = node.as_hash().into_iter().flatten();
+        let fields = fields.map(|(key, it)| check(&name_of(key).unwrap_or_default(), it));
+        let items = node.as_vec().into_iter().flatten();
+        fields.chain(items.map(|it| check(name, it))).sum()
+    }
+
+    let description = yaml_rust2::YamlLoader::load_from_str(api::OPENAPI).unwrap();
+    assert!(check("", &description[0]) > 50);
+}
+
 #[test]
 fn the_description_that_is_served_lists_exactly_the_calls_that_are() {
     let group = TestGroup::found();

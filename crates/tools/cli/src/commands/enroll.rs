@@ -18,7 +18,7 @@ use wire::{PublicKey, SessionId};
 
 use super::register::{
     TAKEN_MEANWHILE, check_names_are_free, ensure_none, register_all_that_may_be,
-    register_if_reachable,
+    register_unless_offline,
 };
 use super::workshop::Workshop;
 use crate::{
@@ -40,7 +40,8 @@ const LABELS: [&str; 6] = ["name", "total", "totals", "subtotal", "grand total",
 ///
 /// Given an enroller's folder as --credentials, it needs the group too. With the root key it does not.
 /// If the group can be reached it is told, so that any admin can look the vehicle up and revoke it before it
-/// has ever connected. If not, tell it later with `wrenfield register`.
+/// has ever connected. If no server answers, tell it later with `wrenfield register`. If one answers, this fails unless
+/// every vehicle is registered, and `wrenfield register` finishes the job.
 #[derive(clap::Args)]
 pub struct Enroll {
     /// What to call the vehicle. A name has one session for life
@@ -156,6 +157,8 @@ impl Enroll {
             ..authority.layout()
         };
         layout.follow_claims(&never_lost);
+        let has_answered = seen.is_some()
+            && (group.as_mut()).is_ok_and(|it| it.ask(api::Client::directory).is_ok());
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
@@ -183,7 +186,7 @@ impl Enroll {
         };
         let enrolled = self.enroll(paths, || authority.begin_batch_in(&layout), &layout, check)?;
         let blocked = check_none_is_blocked(&blocked);
-        register_if_reachable(group, enrolled).and(blocked)
+        register_unless_offline(group, has_answered, enrolled).and(blocked)
     }
 
     /// A mistyped name would give the vehicles to nobody.

@@ -60,7 +60,7 @@ impl Export {
 
     fn write(&self, paths: &Paths) -> anyhow::Result<()> {
         let draft = AtomicFile::of(&self.file)?;
-        if let Some(name) = draft.hidden_name() {
+        if let Some(name) = draft.draft_name() {
             signals::delete_if_stopped(name.into())?;
         }
         let mut export = segments::Export::new(draft)?;

@@ -19,12 +19,17 @@ pub struct Query {
     /// Print only the newest N
     #[arg(long, value_name = "N")]
     last: Option<u64>,
-    /// Start at this time, like 2027-01-04T16:00:00Z or a `received_ms`, or this long ago, like 15min
+    /// Start with the reports received at this time, like 2027-01-04T16:00:00Z or a `received_ms`, or this long ago, like 15min
     #[arg(long, value_name = "WHEN", value_parser = moment, conflicts_with = "last")]
     since: Option<WallTime>,
-    /// Stop before this time
+    /// Stop before those received at this time
     #[arg(long, value_name = "WHEN", value_parser = moment, conflicts_with = "last")]
     until: Option<WallTime>,
+    /// Have --since and --until go by when reports were made, as for a vehicle that was out of coverage
+    // It finds reports that came late. Off by default, since all that was received after --since is then read, and the
+    // answer may have gaps. Turn it on to ask what happened at some time. See journal/answers-that-say-what-they-cover.md.
+    #[arg(long, conflicts_with = "last")]
+    made: bool,
     /// Print all that is left of a history which has losses, and name each loss, instead of failing
     // It lets a query go on past a loss. The gain was not measured. Off by default, since the answer may then lack
     // acknowledged reports. Turn it on once a query has been refused. See journal/lost-spans.md.
@@ -91,6 +96,12 @@ impl Query {
                 if let Some(end) = page.follows_loss.filter(|_| first_end.is_none()) {
                     crate::readers::warn_of_a_loss_until(end);
                 }
+                if page.perhaps_received_later && first_end.is_none() {
+                    eprintln!(
+                        "note: no report was received then, but some that came later may have been made then; to see \
+                         them, give --made"
+                    );
+                }
                 let end = *first_end.get_or_insert(page.end);
                 for report in &page.reports {
                     if (self.from..end).contains(&report.seq)
@@ -104,7 +115,7 @@ impl Query {
             }
             Ok(Ok(()))
         };
-        let mut skipper = Skipper::new(session, self.since, self.until);
+        let mut skipper = Skipper::new(session, self.since, self.until, self.made);
         loop {
             match group.ask(|server| print(server, &mut start, &skipper)) {
                 Err(error) if self.skip_lost => match skipper.skip(error, &mut group, start)? {

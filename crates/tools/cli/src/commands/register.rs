@@ -126,22 +126,30 @@ fn blocked_among(group: &mut Group, vehicles: &[Registration]) -> anyhow::Result
     Ok(names)
 }
 
-/// The enrolment stands if the group is out of reach, so that is only a warning. A refusal is an error.
-pub fn register_if_reachable(
+/// An enrolment is offline, and succeeds with a note, only if no server answers it at all. Once one `has_answered`,
+/// every vehicle must be registered.
+pub fn register_unless_offline(
     group: anyhow::Result<Group>,
+    has_answered: bool,
     vehicles: Vec<Registration>,
 ) -> anyhow::Result<()> {
-    let told = group
-        .and_then(|mut group| register_all_that_may_be(&mut group, vehicles, Default::default()));
-    match told {
-        Ok(refused) => ensure_none(&refused).context(TAKEN_MEANWHILE),
+    let reached = group.and_then(|mut group| match has_answered {
+        true => Ok(group),
+        false => group.ask(api::Client::directory).map(|_| group),
+    });
+    let mut group = match reached {
+        Ok(group) => group,
         Err(error) => {
             eprintln!(
                 "note: the group has not been told, so run `wrenfield register` later: {error:#}"
             );
-            Ok(())
+            return Ok(());
         }
-    }
+    };
+    let refused = register_all_that_may_be(&mut group, vehicles, Default::default()).context(
+        "all are enrolled, but some may not be registered; keep their credentials, and run `wrenfield register`",
+    )?;
+    ensure_none(&refused).context(TAKEN_MEANWHILE)
 }
 
 /// For vehicles that were enrolled just now, and whose names the group turns out to have given to others.

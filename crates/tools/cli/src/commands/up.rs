@@ -205,7 +205,7 @@ fn register_fleet(paths: &Paths, names: Vec<String>, fleet: &[Credentials]) {
     };
     let vehicles = names.into_iter().zip(fleet).map(describe).collect();
     if let Err(error) =
-        super::register::register_if_reachable(Target::default().connect(paths), vehicles)
+        super::register::register_unless_offline(Target::default().connect(paths), false, vehicles)
     {
         eprintln!("warning: {error:#}");
     }

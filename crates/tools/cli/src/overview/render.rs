@@ -111,7 +111,10 @@ impl Overview {
             format!("{up} of {servers} up in {sites}; {working} of {shards} acknowledging{closed}"),
         )];
         lines.extend(self.claim_lines());
-        lines.push(("saved".into(), format!("{reports} from {sessions}")));
+        lines.push((
+            "saved".into(),
+            format!("{reports}; the group knows {sessions}, with or without reports"),
+        ));
         lines.extend(
             self.lost_lines()
                 .into_iter()
@@ -139,6 +142,7 @@ impl Overview {
         let describe = |it: &api::TurnedAway| {
             let why = match it.why {
                 api::Dropped::Revoked => "revoked",
+                api::Dropped::Superseded => "under an old key",
                 _ => "over its quota",
             };
             format!("{} ({why})", text::vehicle(it.session, &it.name))

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Group, assert_mentions, signal, wait_until, watch};
+use crate::rig::{Group, assert_mentions, signal, wait_for, wait_until, watch};
 
 #[test]
 fn what_send_was_given_over_several_runs_is_what_query_prints() {
@@ -212,12 +212,45 @@ fn readers_are_told_when_a_report_was_made_and_which_is_the_newest() {
     assert_mentions(&group.run(&export), &["0 reports"]);
     assert_mentions(&group.run(&format!("{export} --made")), &["1 report"]);
 
+    assert_a_late_report_is_found_by_when_it_was_made(&group, made);
+
     group.restore("--to new-lake --revoked /dev/null");
     assert_mentions(&group.run("query van --format json"), &[&field]);
     assert_mentions(&group.run("vehicles --newest"), &["!here"]);
     group.run("revoke van");
     group.run("erase van --yes");
     assert!(!group.run("vehicles --newest").contains("!here"));
+}
+
+/// Bug 3011. The van's second report says "morning", and was received long after it was `made`.
+fn assert_a_late_report_is_found_by_when_it_was_made(group: &Group, made: u64) {
+    let query = |since: u64, flag: &str| {
+        let line = format!("query van --since {since} --until {} {flag}", since + 1);
+        let mut query = group.start(&line, "");
+        (query.succeeds(), query.stderr().contains("give --made"))
+    };
+    assert_eq!(query(made, ""), (String::new(), true));
+    assert_eq!(query(made, "--made"), ("morning\n".into(), false));
+    assert_eq!(query(made - 1, ""), (String::new(), false));
+
+    let server = group.api(1);
+    let session = server.find("van").unwrap().unwrap();
+    let page = |until_ms, limit| {
+        let query = api::ReportsQuery {
+            until_ms: Some(api::WallTime(until_ms)),
+            made: Some(true),
+            limit,
+            ..Default::default()
+        };
+        let page = wait_for("a page", || server.page(session, query).ok());
+        (
+            Vec::from_iter(page.reports.iter().map(|it| it.seq)),
+            page.next,
+        )
+    };
+    assert_eq!(page(made + 1, Some(1)), (vec![1], None));
+    assert_eq!(page(made, None), (vec![], None));
+    assert_eq!(page(made + 3_600_000, Some(1)), (vec![0], Some(1)));
 }
 
 #[test]

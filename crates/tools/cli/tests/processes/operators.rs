@@ -38,6 +38,65 @@ fn vehicle_says_where_it_was_last_heard_and_why_it_was_then_refused() {
     assert_mentions(&status, &["REVOKED", "through server 5 in site 3"]);
 }
 
+/// Bug 3012.
+#[test]
+fn vehicle_does_not_blame_the_credentials_of_one_that_only_misses_its_welcome() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    assert_mentions(&group.run("vehicle van"), &["no hello of it is known"]);
+
+    van.queue();
+    let status = wait_for("a welcome", || {
+        if let Some((hello, _)) = van.transmit() {
+            van.send(group.server(5), &hello);
+        }
+        Some(group.run("vehicle van")).filter(|it| it.contains("last welcome"))
+    });
+    let said = [
+        "never connected",
+        "dropping the group's replies",
+        "through server 5",
+    ];
+    assert_mentions(&status, &said);
+}
+
+/// Bug 3013.
+#[test]
+fn a_vehicle_whose_old_tracker_goes_on_sending_is_not_called_revoked() {
+    let group = Group::new();
+    let mut old = group.enroll("van");
+    old.report(group.router());
+    group.run("enroll van --replace");
+
+    let mut old = old.reboot();
+    old.queue();
+    let status = wait_for("the refusal", || {
+        old.step(group.server(3));
+        Some(group.run("vehicle van")).filter(|it| it.contains("has been replaced. Is the old"))
+    });
+    assert_mentions(&status, &["in service", "replaced 1 time"]);
+    assert!(!status.contains("revoked"), "{status}");
+    wait_until("status to name it", || {
+        let mut status = group.start("status", "");
+        status.wait();
+        status.stdout().contains("van (under an old key)")
+    });
+}
+
+/// Bug 3016.
+#[test]
+fn enroll_succeeds_without_registering_only_if_no_server_answers() {
+    let group = Group::new();
+    (2..=6).for_each(|id| group.kill(id));
+    let said = ["all are enrolled", "run `wrenfield register`"];
+    assert_mentions(&group.refuse("enroll van"), &said);
+
+    group.kill(1);
+    let mut offline = group.start("enroll cab", "");
+    offline.succeeds();
+    assert_mentions(&offline.stderr(), &["the group has not been told"]);
+}
+
 #[test]
 fn health_fails_for_a_server_that_is_cut_off_or_dead() {
     let group = Group::new();

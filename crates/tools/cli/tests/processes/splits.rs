@@ -117,7 +117,10 @@ fn every_way_of_reading_goes_through_splits_and_the_archive_until_reports_expire
     assert_eq!(group.query("van-0"), vans[0].reports);
     assert_eq!(group.query("van-0 --last 5"), vans[0].reports[3..]);
     group.wait_until_healthy();
-    let counts = ["96 reports from 12 sessions", "3 more closed by splits"];
+    let counts = [
+        "96 reports; the group knows 12 sessions",
+        "3 more closed by splits",
+    ];
     assert_mentions(&group.run("status"), &counts);
     for command in ["rekey", "compact", "archive pause", "safe-to stop 1 --wait"] {
         group.run(command);

@@ -26,12 +26,15 @@ use self::{
     read_index::ReadIndex,
 };
 use crate::{
-    Answer, Cursor, Found, Outbox, Page, Query, Refusal, Refused, Start, VehiclePage,
+    Answer, Cursor, Found, Outbox, Page, Query, Refusal, Start, VehiclePage,
     context::Context,
     messages::{Inherited, Origin, Reply, Requester, Seek},
     overload::Queue,
     rpc::Rpc,
-    shard::state::{State, index::Index},
+    shard::{
+        state::{State, index::Index},
+        write::refusals::Recalled,
+    },
 };
 
 /// The longest page of a session's reports, or of the list of vehicles.
@@ -63,7 +66,7 @@ pub(crate) struct Read {
     pub call: u64,
     pub wanted: Wanted,
     /// For a summary. The leader remembers it, and the log does not.
-    pub last_refusal: Option<Refused>,
+    pub recalled: Recalled,
     /// Set once the disk has said that the reports first asked for have expired, or they turn out to be erased.
     pub kept_from: Option<u64>,
     pub erased: bool,

@@ -157,7 +157,8 @@ impl Reads {
             }
             Query::Summary { session: id, .. } => {
                 let summary = index.session(id).map(|session| Summary {
-                    last_refusal: read.last_refusal,
+                    last_refusal: read.recalled.refusal,
+                    last_welcome: read.recalled.welcome,
                     ..feed.state.summary(id, &session, index.name(id))
                 });
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);

@@ -198,6 +198,7 @@ impl Session {
             revoked: self.revoked,
             supports: self.supports,
             last_refusal: None,
+            last_welcome: None,
             name: None,
             perhaps_incomplete: false,
             alarm: None,

@@ -270,6 +270,13 @@ impl Leader {
             let why = decided.map_or_else(Verdict::refusal, Verdict::refusal);
             self.refusals
                 .note(forwarded.session(), why, requester.origin.server, view.date);
+            if let Ok(Verdict::Known { .. }) = decided {
+                (self.refusals).note_welcome(
+                    forwarded.session(),
+                    requester.origin.server,
+                    view.date,
+                );
+            }
             match decided {
                 Ok(verdict) => {
                     verdicts.push((forwarded.id(), verdict));

@@ -17,7 +17,7 @@ pub mod leader;
 mod mail;
 mod meter;
 mod probes;
-mod refusals;
+pub(super) mod refusals;
 mod registration;
 mod reorder;
 mod traffic;

@@ -1,4 +1,4 @@
-//! The last thing that a leader refused each session, for an operator who asks why a vehicle is silent.
+//! The last thing that a leader refused each session, and its last welcome, for an operator who asks why a vehicle is silent.
 //!
 //! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
 //! session's entry gives way to that of any other that shares its slot.
@@ -11,7 +11,7 @@ use wire::SessionId;
 
 use crate::{Dropped, Refused};
 
-/// About as many as a shard of the full fleet has sessions: 96 KiB, taken only at the first refusal.
+/// About as many as a shard of the full fleet has sessions: 96 KiB for each kind, taken only at its first use.
 const SLOTS: usize = 4096;
 /// A vehicle that is over its quota may be told to wait this long.
 const LATELY: Duration = Duration::from_secs(60);
@@ -19,30 +19,67 @@ const LATELY: Duration = Duration::from_secs(60);
 const MAX_NAMED: usize = 3;
 
 #[derive(Default)]
-pub(crate) struct Refusals(Vec<Option<(SessionId, Refused)>>);
+pub(crate) struct Refusals {
+    refusals: Slots<Refused>,
+    /// Apart, so that a fleet's handshakes push out no refusal.
+    welcomes: Slots<(WallTime, ServerId)>,
+}
+
+/// What a leader remembers of one session, and its log does not.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Recalled {
+    pub refusal: Option<Refused>,
+    pub welcome: Option<(WallTime, ServerId)>,
+}
 
 impl Refusals {
     /// `why` is `None` if nothing was refused.
     #[inline]
     pub fn note(&mut self, session: SessionId, why: Option<Dropped>, via: ServerId, at: WallTime) {
-        let Some(why) = why else { return };
-        self.0.resize(SLOTS, None);
-        self.0[slot(session)] = Some((session, Refused { why, at, via }));
+        if let Some(why) = why {
+            self.refusals.put(session, Refused { why, at, via });
+        }
     }
 
-    pub fn last(&self, session: SessionId) -> Option<Refused> {
-        let (holder, refused) = (*self.0.get(slot(session))?)?;
-        (holder == session).then_some(refused)
+    pub fn note_welcome(&mut self, session: SessionId, via: ServerId, at: WallTime) {
+        self.welcomes.put(session, (at, via));
+    }
+
+    pub fn last(&self, session: SessionId) -> Recalled {
+        Recalled {
+            refusal: self.refusals.get(session),
+            welcome: self.welcomes.get(session),
+        }
     }
 
     /// The latest few that were the vehicle's own doing, and that last until an operator acts.
     pub fn lately_turned_away(&self, now: WallTime) -> Vec<(SessionId, Dropped)> {
-        let mut lately = Vec::from_iter(self.0.iter().flatten().filter(|(_, it)| {
+        let mut lately = Vec::from_iter(self.refusals.0.iter().flatten().filter(|(_, it)| {
             matches!(it.why, Dropped::Revoked | Dropped::OverQuota) && now.since(it.at) <= LATELY
         }));
         lately.sort_by_key(|(_, it)| Reverse(it.at));
         lately.truncate(MAX_NAMED);
         lately.iter().map(|(id, it)| (*id, it.why)).collect()
+    }
+}
+
+struct Slots<T>(Vec<Option<(SessionId, T)>>);
+
+impl<T> Default for Slots<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T: Copy> Slots<T> {
+    fn put(&mut self, session: SessionId, value: T) {
+        self.0.resize(SLOTS, None);
+        self.0[slot(session)] = Some((session, value));
+    }
+
+    fn get(&self, session: SessionId) -> Option<T> {
+        let (holder, value) = (*self.0.get(slot(session))?)?;
+        (holder == session).then_some(value)
     }
 }
 
@@ -61,9 +98,9 @@ mod tests {
         refusals.note(first, Some(Dropped::Expired), ServerId(1), WallTime(1));
         refusals.note(second, Some(Dropped::Revoked), ServerId(2), WallTime(2));
 
-        assert_eq!(refusals.last(first), None);
+        assert_eq!(refusals.last(first).refusal, None);
         assert_eq!(
-            refusals.last(second).map(|refused| refused.why),
+            refusals.last(second).refusal.map(|refused| refused.why),
             Some(Dropped::Revoked)
         );
     }
