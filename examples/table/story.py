@@ -239,6 +239,18 @@ def other_writers_are_refused():
             sys.exit("deltalake changed the table")
 
 
+def no_reader_gives_erased_reports():
+    """Their objects are as they were, and have other vehicles' reports too."""
+    session = session_of("leaver")
+    bare = [polars.read_parquet(files.open_input_file(f"{group}/{it}").read()) for it in paths_in()]
+    assert sum(it.filter(session=session).height for it in bare) == 300
+    for read in READERS:
+        assert has("leaver", [], read) and has("van", range(1500), read)
+        assert session not in read(table, *EVERYTHING)["session"]
+    assert "leaver" not in dict(guide_queries()[-1])
+    print("before any purge, no reader gives an erased report")
+
+
 def erased_reports_leave_every_version():
     """This keeper would keep old versions for a day, so only the purge can make it let go."""
     session, before = session_of("leaver"), DeltaTable(table).version()
@@ -247,7 +259,8 @@ def erased_reports_leave_every_version():
     with beside(lambda stop: kill_keepers(stop, keep="1day")):
         row = ("leaver", True, 300)
         wait_until("it is marked", lambda: row in vehicles().select("name", "revoked", "erased_below").rows())
-        assert has("leaver", range(300)) and "leaver" not in dict(guide_queries()[-1])
+        wait_until("it is left out", lambda: has("leaver", []))
+        no_reader_gives_erased_reports()
         purging.set()
         run("erase", "leaver", "--now", "--yes")
     purging.clear()

@@ -102,12 +102,11 @@ def by_table():
     alarmed = [it["first_session"] for it in rows(f"{table}/gaps") if it["reason"] == "alarm"]
     for it in rows(table):
         session, vehicle = it["session"], vehicles[it["session"]]
-        if it["seq"] >= (vehicle["erased_below"] or 0):
-            yield it | {
-                "name": vehicle["name"],
-                "session": f"{session:016x}",
-                "perhaps_incomplete": session in alarmed,
-            }
+        yield it | {
+            "name": vehicle["name"],
+            "session": f"{session:016x}",
+            "perhaps_incomplete": session in alarmed,
+        }
 
 
 queried = sorted(map(fields, by_query()))

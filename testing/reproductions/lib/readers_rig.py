@@ -167,8 +167,6 @@ class Kafka:
 
 
 def rows(table):
-    import pyarrow.parquet
     from deltalake import DeltaTable
 
-    files = DeltaTable(table).file_uris()
-    return [row for it in files for row in pyarrow.parquet.read_table(it.removeprefix("file://")).to_pylist()]
+    return DeltaTable(table).to_pyarrow_table(engine="datafusion").to_pylist()

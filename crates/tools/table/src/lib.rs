@@ -11,6 +11,7 @@
 //! ```
 
 mod delta;
+mod erased;
 mod gaps;
 mod keeper;
 mod reports;

@@ -7,6 +7,8 @@
 //!
 //! A version has all of each shard's objects up to some flush. While anything cannot be read, no shard goes on to later
 //! flushes, so the table is behind, as a reader can see, and is not short.
+//!
+//! Until a purge has written an object again, its deletion vector leaves out the reports that have been erased.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,12 +22,13 @@ use archive::Store;
 use bytes::Bytes;
 use directory::{Manifest, Object, PieceId};
 use rayon::prelude::*;
-use segments::{MAX_EMPTY_PART_BYTES, Part, ReadAt};
+use segments::{MAX_EMPTY_PART_BYTES, Part, ReadAhead, ReadAt};
 use storage::backups;
 use wire::ShardId;
 
 use crate::{
-    delta::{Column, Definition, File, Log},
+    delta::{Column, Definition, DeletionVector, File, Log, Tags},
+    erased::Erased,
     shard::Shard,
 };
 
@@ -47,6 +50,8 @@ const COLUMNS_TO_SKIP_BY: [&str; 3] = ["session", "received_ms", "made_ms"];
 /// Far sooner than a hold [lapses](backups::HOLD_LASTS).
 const RENEW_HOLD_AFTER: Duration = Duration::from_secs(3600);
 const MAX_HOLD_TRIES: usize = 5;
+/// No digest of erasures equals this, so each round tries the object again.
+const NOT_YET_READ: &str = "unknown";
 
 pub struct Reports<'a> {
     store: &'a Store,
@@ -61,7 +66,8 @@ pub struct Reports<'a> {
 /// What would make one prefix's files those that its shards' backups name.
 #[derive(Default)]
 pub struct Change {
-    /// These stand in for files that are `removed`, or lie before some that the table has, so they cannot wait.
+    /// These hide erased reports, stand in for files that are `removed`, or lie before some that the table has, so they
+    /// cannot wait.
     added: Vec<File>,
     removed: Vec<String>,
     /// Of later flushes than the table has.
@@ -77,6 +83,7 @@ impl<'a> Reports<'a> {
         let definition = Definition {
             root: format!("group-{group:016x}"),
             columns: COLUMNS,
+            has_deletion_vectors: true,
         };
         Self {
             store,
@@ -121,9 +128,25 @@ impl<'a> Reports<'a> {
             let reached = objects(self.log.paths(&folder))
                 .map(|it| it.id.segment.last)
                 .max();
-            let new = self.new_objects(shard).into_par_iter();
-            let new = new.map(|(object, bytes)| (object, bytes, self.describe(id, object, bytes)));
-            for (object, bytes, file) in new.collect::<Vec<_>>() {
+            // Most segments have been purged of the same erasures.
+            let mut by_absent = BTreeMap::new();
+            let mut outdated = Vec::new();
+            for (&object, &bytes) in &wanted {
+                let former = self.log.file(&path(id, object));
+                let absent = shard.manifest.erasures.absent_from(object.id.segment);
+                let (digest, erased) = by_absent.entry(absent).or_insert_with(|| {
+                    let erased = Erased::after(absent, &shard.manifest.erasures);
+                    (erased.digest(), Arc::new(erased))
+                });
+                if former.is_none_or(|it| it.tags.erasures != *digest) {
+                    outdated.push((object, bytes, former, erased.clone()));
+                }
+            }
+            let described = outdated.par_iter();
+            let described = described
+                .map(|(object, bytes, _, erased)| self.describe(id, *object, *bytes, erased));
+            let described: Vec<_> = described.collect();
+            for ((object, bytes, former, erased), file) in outdated.into_iter().zip(described) {
                 let can_wait = !is_wrong && Some(object.id.segment.first) > reached;
                 match file.with_context(|| format!("cannot read {}", object.path(self.group, id))) {
                     Ok(file) if can_wait => change.later.push(file),
@@ -132,7 +155,14 @@ impl<'a> Reports<'a> {
                     Err(error) if may_pass(&error) && !is_wrong => return Err(error),
                     // A query then fails, as it would if the object had gone a moment later.
                     Err(error) => {
-                        change.added.push(File::unread(path(id, object), bytes));
+                        let unread = || File::unread(path(id, object), bytes);
+                        let mut file = former.cloned().unwrap_or_else(unread);
+                        // It must go on failing if the object is put back, until its erased rows are known.
+                        if erased.digest().is_some() {
+                            file.deletion_vector = Some(DeletionVector::unknown());
+                            file.tags.erasures = Some(NOT_YET_READ.into());
+                        }
+                        change.added.extend((Some(&file) != former).then_some(file));
                         change.unread.push(error);
                     }
                 }
@@ -234,19 +264,35 @@ impl<'a> Reports<'a> {
         bail!("the log changes faster than its objects can be held; is another keeper running?")
     }
 
-    /// Reads the object's header and footer.
-    fn describe(&self, shard: ShardId, object: Object, bytes: u64) -> Result<File> {
+    /// Reads the object's header and footer, and its index of sessions if it may have `erased` reports.
+    fn describe(
+        &self,
+        shard: ShardId,
+        object: Object,
+        bytes: u64,
+        erased: &Erased,
+    ) -> Result<File> {
         let source = InStore {
             store: self.store,
             path: object.path(self.group, shard),
             id: object.id,
             bytes,
         };
-        let statistics = Part::open(Box::new(source), shard, object.id)?.statistics()?;
+        let erasures = erased.digest();
+        let source = match erasures {
+            Some(_) => ReadAhead::of(Box::new(source)),
+            None => Box::new(source),
+        };
+        let part = Part::open(source, shard, object.id)?;
+        let statistics = part.statistics()?;
         let range_of = |column| Some((column, statistics.range_of(column)?));
         let ranges = Vec::from_iter(COLUMNS_TO_SKIP_BY.into_iter().filter_map(range_of));
         let rows = statistics.rows();
-        Ok(File::new(path(shard, object), bytes, rows, &ranges))
+        Ok(File {
+            deletion_vector: DeletionVector::of(erased.rows_in(&part, rows)?),
+            tags: Tags { erasures },
+            ..File::new(path(shard, object), bytes, rows, &ranges)
+        })
     }
 }
 
@@ -319,7 +365,8 @@ mod tests {
         let name = "0000000000-0000000000-1-0-00000000000000ab.parquet";
         let object = Object::from_name(name).unwrap();
         let is_bad = |store| {
-            let file = Reports::new(store, 1).describe(ShardId(0), object, 9000);
+            let file =
+                Reports::new(store, 1).describe(ShardId(0), object, 9000, &Erased::default());
             !may_pass(&file.err().unwrap().context("cannot read it"))
         };
 

@@ -13,7 +13,8 @@ use serde_json::Value;
 /// This many are held in memory, as JSON.
 const ROW_GROUP_ROWS: usize = 16 << 10;
 
-/// Only the fields at the top of `schema`, and its leaves, may be optional. No list or map may be within another.
+/// Only the fields at the top of `schema`, its leaves, and groups of required leaves may be optional.
+/// No list or map may be within another.
 pub fn to_parquet(schema: &str, rows: impl Iterator<Item = Value>) -> Result<Vec<u8>> {
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(Default::default()))
@@ -48,7 +49,7 @@ fn write_column(
         let level = match count {
             1.. => column.max_def_level(),
             0 if row[&path[0]].is_null() => 0,
-            // An empty list or map, or a leaf that is null.
+            // An empty list or map, or a leaf or a group that is null.
             0 => column.max_def_level() - 1,
         };
         for nth in 0..count.max(1) {

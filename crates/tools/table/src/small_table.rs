@@ -27,7 +27,12 @@ impl<'a> SmallTable<'a> {
         columns: &'static [Column],
         schema: &'static str,
     ) -> Self {
-        let log = Log::new(store, Definition { root, columns });
+        let definition = Definition {
+            root,
+            columns,
+            has_deletion_vectors: false,
+        };
+        let log = Log::new(store, definition);
         Self { store, log, schema }
     }
 

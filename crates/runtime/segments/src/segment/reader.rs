@@ -198,15 +198,44 @@ impl<'a> Part<'a> {
 
     /// Every session that has reports here, in order.
     pub fn sessions(&self) -> Result<Vec<SessionId>, Error> {
-        let mut sessions = Vec::new();
+        Ok(self.spans()?.into_iter().map(|it| it.0).collect())
+    }
+
+    /// Each of those, with the numbers from its first report to its last.
+    fn spans(&self) -> Result<Vec<(SessionId, Range<u64>)>, Error> {
+        let mut spans = Vec::new();
         for SessionBlockEntry { first, block } in self.read_index(self.header.sessions)? {
             let mut id = first.0;
             for entry in self.read_index::<SessionEntry>(block)? {
                 id = id.saturating_add(entry.id_step);
-                sessions.push(SessionId(id));
+                let end = entry.first_seq.saturating_add(entry.reports);
+                spans.push((SessionId(id), entry.first_seq..end));
             }
         }
-        Ok(sessions)
+        Ok(spans)
+    }
+
+    /// All its `rows` in order, as runs of consecutive reports. It reads row groups only if some session's have a hole.
+    pub fn runs(&self, rows: u64) -> Result<Vec<(SessionId, Range<u64>)>, Error> {
+        let mut runs = self.spans()?;
+        let spanned = runs.iter().map(|(_, seqs)| seqs.end - seqs.start);
+        if spanned.fold(0, u64::saturating_add) == rows {
+            return Ok(runs);
+        }
+        runs.clear();
+        let mut pages = self.pages(FIRST_KEY)?;
+        while let Some(page) = pages.next_page()? {
+            for report in (0..).map_while(|it| page.report(it)) {
+                let next = report.seq.saturating_add(1);
+                match runs.last_mut() {
+                    Some((id, seqs)) if (*id, seqs.end) == (report.session, report.seq) => {
+                        seqs.end = next
+                    }
+                    _ => runs.push((report.session, report.seq..next)),
+                }
+            }
+        }
+        Ok(runs)
     }
 
     /// Shows `visit` the reports of every page that is not damaged, in order. Returns whether all were sound.

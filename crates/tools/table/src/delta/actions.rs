@@ -2,9 +2,11 @@
 
 use std::{ops::RangeInclusive, time::SystemTime};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
+
+use super::DeletionVector;
 
 /// No other program knows this feature, so the protocol forbids them all to write, and lets them all read. Otherwise one
 /// `VACUUM` would delete the backups, and every object that the table has yet to list.
@@ -12,6 +14,8 @@ const WRITER_FEATURE: &str = "wrenfieldArchive";
 /// Delta counts a column that cannot be null as an invariant. Spark will not even read a table that has one, unless it
 /// lists this feature.
 const INVARIANTS: &str = "invariants";
+/// A reader that does not know this feature must refuse the table, and so never gives a deleted row.
+const DELETION_VECTORS: &str = "deletionVectors";
 /// For a `VACUUM` that does not look at features. It spares any file that is younger than this.
 const VACUUM_SPARES: &str = "interval 2600 weeks";
 
@@ -20,6 +24,7 @@ pub struct Definition {
     /// Where the table is, within the store.
     pub root: String,
     pub columns: &'static [Column],
+    pub has_deletion_vectors: bool,
 }
 
 pub struct Column {
@@ -39,6 +44,17 @@ pub struct File {
     pub modification_time: u64,
     /// JSON, by which readers skip the file.
     pub stats: Option<String>,
+    pub deletion_vector: Option<DeletionVector>,
+    #[serde(default)]
+    pub tags: Tags,
+}
+
+/// What a keeper notes of a file for itself. Readers ignore it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tags {
+    /// Names the erasures that its deletion vector obeys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub erasures: Option<String>,
 }
 
 /// What a keeper needs of a line of the log.
@@ -60,19 +76,6 @@ pub struct Protocol {
     pub writer_features: Vec<String>,
 }
 
-impl Protocol {
-    const WRITER_FEATURES: [&str; 2] = [WRITER_FEATURE, INVARIANTS];
-
-    pub fn is_current(&self) -> bool {
-        let is_listed = |feature: &&str| self.writer_features.iter().any(|it| it == feature);
-        Self::WRITER_FEATURES.iter().all(is_listed)
-    }
-
-    pub fn action() -> Value {
-        json!({ "protocol": { "minReaderVersion": 1, "minWriterVersion": 7, "writerFeatures": Self::WRITER_FEATURES } })
-    }
-}
-
 impl Column {
     pub const fn required(name: &'static str, kind: &'static str) -> Self {
         Self {
@@ -84,18 +87,37 @@ impl Column {
 }
 
 impl Definition {
+    fn writer_features(&self) -> Vec<&'static str> {
+        let optional = self.has_deletion_vectors.then_some(DELETION_VECTORS);
+        Vec::from_iter([WRITER_FEATURE, INVARIANTS].into_iter().chain(optional))
+    }
+
+    pub fn is_met_by(&self, protocol: &Protocol) -> bool {
+        let is_listed = |feature: &&str| protocol.writer_features.iter().any(|it| it == feature);
+        self.writer_features().iter().all(is_listed)
+    }
+
     pub fn actions(&self) -> [Value; 2] {
         let fields = Vec::from_iter(self.columns.iter().map(
             |it| json!({ "name": it.name, "type": it.kind, "nullable": it.nullable, "metadata": {} }),
         ));
-        let metadata = json!({
+        let mut metadata = json!({
             "id": self.id(),
             "format": { "provider": "parquet", "options": {} },
             "schemaString": json!({ "type": "struct", "fields": fields }).to_string(),
             "partitionColumns": [],
             "configuration": { "delta.deletedFileRetentionDuration": VACUUM_SPARES },
         });
-        [Protocol::action(), json!({ "metaData": metadata })]
+        let mut protocol = json!({ "minReaderVersion": 1, "minWriterVersion": 7, "writerFeatures": self.writer_features() });
+        if self.has_deletion_vectors {
+            protocol["minReaderVersion"] = 3.into();
+            protocol["readerFeatures"] = json!([DELETION_VECTORS]);
+            metadata["configuration"]["delta.enableDeletionVectors"] = "true".into();
+        }
+        [
+            json!({ "protocol": protocol }),
+            json!({ "metaData": metadata }),
+        ]
     }
 
     /// In the form of a UUID. The root has the group's id in it, which is random.
@@ -118,6 +140,8 @@ impl File {
             "minValues": each(|range| *range.start()),
             "maxValues": each(|range| *range.end()),
             "nullCount": each(|_| 0),
+            // The ends of a range may be in rows that a deletion vector leaves out.
+            "tightBounds": false,
         });
         Self {
             stats: Some(stats.to_string()),
@@ -132,24 +156,34 @@ impl File {
             size,
             modification_time: now_ms(),
             stats: None,
+            deletion_vector: None,
+            tags: Tags::default(),
         }
     }
 
-    pub fn action(&self) -> Value {
+    pub fn action(&self, is_a_change: bool) -> Value {
         json!({ "add": {
             "path": self.path,
             "partitionValues": {},
             "size": self.size,
             "modificationTime": self.modification_time,
-            "dataChange": true,
+            "dataChange": is_a_change,
             "stats": self.stats,
+            "deletionVector": self.deletion_vector,
+            "tags": self.tags,
         }})
     }
-}
 
-/// It always counts as a change of data: an archived segment is never compacted, and leaves only if reports do.
-pub fn removal(path: &str) -> Value {
-    json!({ "remove": { "path": path, "deletionTimestamp": now_ms(), "dataChange": true } })
+    /// It always counts as a change of data: an archived segment is never compacted, and leaves only if reports do.
+    /// Readers know a file by its path and its deletion vector together.
+    pub fn removal(&self) -> Value {
+        json!({ "remove": {
+            "path": self.path,
+            "deletionTimestamp": now_ms(),
+            "dataChange": true,
+            "deletionVector": self.deletion_vector,
+        }})
+    }
 }
 
 /// What `DESCRIBE HISTORY` shows.

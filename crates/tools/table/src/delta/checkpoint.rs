@@ -9,13 +9,14 @@ use parquet::{
     record::{Field, Row},
 };
 
-use super::{Definition, File, actions::Protocol};
+use super::{Definition, DeletionVector, File, Tags, actions::Protocol};
 use crate::rows;
 
 const SCHEMA: &str = "message checkpoint {
     optional group protocol {
         required int32 minReaderVersion;
         required int32 minWriterVersion;
+        READER_FEATURES
         required group writerFeatures (LIST) { repeated group list { required binary element (STRING); } }
     }
     optional group metaData {
@@ -35,15 +36,26 @@ const SCHEMA: &str = "message checkpoint {
         required int64 modificationTime;
         required boolean dataChange;
         optional binary stats (STRING);
+        required group tags (MAP) { repeated group key_value { required binary key (STRING); required binary value (STRING); } }
+        optional group deletionVector {
+            required binary storageType (STRING);
+            required binary pathOrInlineDv (STRING);
+            required int32 sizeInBytes;
+            required int64 cardinality;
+        }
     }
 }";
+/// A table that needs none must not have even an empty list.
+const READER_FEATURES: &str = "required group readerFeatures (LIST) { repeated group list { required binary element (STRING); } }";
 
 pub fn encode<'a>(
     definition: &Definition,
     files: impl Iterator<Item = &'a File>,
 ) -> Result<Vec<u8>> {
     let actions = definition.actions().into_iter();
-    rows::to_parquet(SCHEMA, actions.chain(files.map(File::action)))
+    let features = definition.has_deletion_vectors.then_some(READER_FEATURES);
+    let schema = SCHEMA.replace("READER_FEATURES", features.unwrap_or_default());
+    rows::to_parquet(&schema, actions.chain(files.map(|it| it.action(true))))
 }
 
 pub fn decode(bytes: Bytes) -> Result<(Protocol, Vec<File>)> {
@@ -68,17 +80,40 @@ fn text_in(field: &Field) -> Option<String> {
     }
 }
 
-fn file_in(add: &Row) -> Option<File> {
-    let text = |name| text_in(field(add, name)?);
-    let number = |name| match field(add, name)? {
+fn text(row: &Row, name: &str) -> Option<String> {
+    text_in(field(row, name)?)
+}
+
+fn number(row: &Row, name: &str) -> Option<u64> {
+    match field(row, name)? {
+        Field::Int(number) => u64::try_from(*number).ok(),
         Field::Long(number) => u64::try_from(*number).ok(),
+        _ => None,
+    }
+}
+
+fn file_in(add: &Row) -> Option<File> {
+    let deletion_vector = match field(add, "deletionVector") {
+        Some(Field::Group(vector)) => Some(DeletionVector {
+            storage_type: text(vector, "storageType")?,
+            path_or_inline_dv: text(vector, "pathOrInlineDv")?,
+            size_in_bytes: number(vector, "sizeInBytes")?,
+            cardinality: number(vector, "cardinality")?,
+        }),
+        _ => None,
+    };
+    // There is only one kind of tag.
+    let erasures = match field(add, "tags") {
+        Some(Field::MapInternal(tags)) => tags.entries().first().and_then(|it| text_in(&it.1)),
         _ => None,
     };
     Some(File {
-        path: text("path")?,
-        size: number("size")?,
-        modification_time: number("modificationTime")?,
-        stats: text("stats"),
+        path: text(add, "path")?,
+        size: number(add, "size")?,
+        modification_time: number(add, "modificationTime")?,
+        stats: text(add, "stats"),
+        deletion_vector,
+        tags: Tags { erasures },
     })
 }
 

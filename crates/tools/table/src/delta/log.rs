@@ -101,7 +101,7 @@ impl<'a> Log<'a> {
             let bytes = self.store.read_whole(&self.path(base, CHECKPOINT))?;
             (first, self.next_version) = (base, base);
             let (protocol, files) = checkpoint::decode(bytes.into())?;
-            self.has_current_protocol = protocol.is_current();
+            self.has_current_protocol = self.definition.is_met_by(&protocol);
             self.apply(files, Vec::new());
         }
         let fetch = |version| self.store.read_whole(&self.path(version, COMMIT));
@@ -115,7 +115,7 @@ impl<'a> Log<'a> {
                     protocol,
                 } = action?;
                 if let Some(protocol) = protocol {
-                    self.has_current_protocol = protocol.is_current();
+                    self.has_current_protocol = self.definition.is_met_by(&protocol);
                 }
                 added.extend(add);
                 removed.extend(remove.map(|it| it.path));
@@ -130,12 +130,17 @@ impl<'a> Log<'a> {
         beginning_with(&self.files, start)
     }
 
-    /// Likewise, those that only earlier versions have.
+    pub fn file(&self, path: &str) -> Option<&File> {
+        self.files.get(path)
+    }
+
+    /// Like [`Self::paths`], those that only earlier versions have.
     pub fn earlier_paths(&self, start: &str) -> impl Iterator<Item = &String> {
         beginning_with(&self.removed, start)
     }
 
     /// Makes one version of the whole change, unless another program has made that version first.
+    /// A file that is `added` takes the place of any with its path.
     pub fn commit(&mut self, added: Vec<File>, removed: Vec<String>) -> Result<()> {
         let mut lines = vec![actions::commit_info()];
         if self.next_version == 0 || !self.has_current_protocol {
@@ -143,10 +148,15 @@ impl<'a> Log<'a> {
         } else if added.is_empty() && removed.is_empty() {
             return Ok(());
         }
-        let removals = removed.iter().map(|path| actions::removal(path));
-        let additions = added.iter().map(File::action);
-        let lines = lines.into_iter().chain(removals).chain(additions);
-        let lines = String::from_iter(lines.map(|action| format!("{action}\n")));
+        let gone = removed.iter().filter_map(|path| self.file(path));
+        lines.extend(gone.map(File::removal));
+        for file in &added {
+            let former = self.file(&file.path);
+            let is_a_change = former.is_none_or(|it| it.deletion_vector != file.deletion_vector);
+            lines.extend(former.filter(|_| is_a_change).map(File::removal));
+            lines.push(file.action(is_a_change));
+        }
+        let lines = String::from_iter(lines.iter().map(|action| format!("{action}\n")));
         let path = self.path(self.next_version, COMMIT);
         ensure!(
             self.store.create(&path, lines.into())?,
@@ -302,7 +312,14 @@ mod tests {
 
     fn open(store: &Store) -> Result<Log<'_>> {
         let (root, columns) = ("table".into(), &[]);
-        let mut log = Log::new(store, Definition { root, columns });
+        let mut log = Log::new(
+            store,
+            Definition {
+                root,
+                columns,
+                has_deletion_vectors: true,
+            },
+        );
         log.refresh().map(|_| log)
     }
 
@@ -385,15 +402,33 @@ mod tests {
         };
         assert_eq!([(); 2].map(|()| after_a_round().next_version), [2, 2]);
         let commit = String::from_utf8(store.read_whole(&path(1, COMMIT)).unwrap()).unwrap();
-        assert!(commit.contains(r#"["wrenfieldArchive","invariants"]"#));
+        assert!(commit.contains(r#"["wrenfieldArchive","invariants","deletionVectors"]"#));
 
         let (mut log, file) = (after_a_round(), File::unread("missing".into(), 1));
         log.commit(vec![file.clone()], Vec::new()).unwrap();
         log.trim(Duration::ZERO).unwrap();
         let bytes = store.read_whole(&path(2, CHECKPOINT)).unwrap();
         let (protocol, files) = checkpoint::decode(bytes.into()).unwrap();
-        assert_eq!(protocol.writer_features, ["wrenfieldArchive", "invariants"]);
+        assert_eq!(
+            protocol.writer_features,
+            ["wrenfieldArchive", "invariants", "deletionVectors"]
+        );
         assert_eq!((files, after_a_round().next_version), (vec![file], 3));
+    }
+
+    #[test]
+    fn a_files_deletion_vector_outlasts_the_commit_that_added_it() {
+        let store = store_on(&Arc::default(), i64::MAX, HOUR);
+        let mut log = open(&store).unwrap();
+        commit_next(&mut log).unwrap();
+        let mut file = log.file("0").unwrap().clone();
+        file.deletion_vector = super::super::DeletionVector::of([0..1, 5..9]);
+        file.tags.erasures = Some("these".into());
+        log.commit(vec![file.clone()], Vec::new()).unwrap();
+
+        assert_eq!(open(&store).unwrap().file("0"), Some(&file));
+        assert!(log.trim(Duration::ZERO).unwrap().is_empty());
+        assert_eq!(open(&store).unwrap().file("0"), Some(&file));
     }
 
     #[test]

@@ -3,7 +3,9 @@
 
 mod actions;
 mod checkpoint;
+mod deletion_vector;
 mod log;
 
-pub use actions::{Column, Definition, File};
+pub use actions::{Column, Definition, File, Tags};
+pub use deletion_vector::DeletionVector;
 pub use log::Log;
