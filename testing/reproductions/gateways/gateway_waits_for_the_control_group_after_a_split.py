@@ -2,13 +2,15 @@
 that shard. The split ends by itself, and a vehicle with its own tracker is acknowledged. A gateway then saves a report
 for another vehicle of that shard, for 30 s, at every server that runs. No report may wait for the control group."""
 
+import threading
 import time
 
-from group import Group, cannot_tell, need, verdict
+from group import Group, need, verdict, wait_for
 from https import call, connect
+from rig import behind_proxies
 from stores_rig import until
 
-group = Group([1] * 10).found()
+group = behind_proxies(Group([1] * 10)).found()
 group.must("credential", "issue", "gateway", "depot")
 layout = call(group, 1, "admin", "GET", "/v1/directory")[1]["layout"]
 spare = lambda it: [
@@ -22,19 +24,28 @@ group.must("enroll", "own", *home)
 group.must("enroll", "van", *home, "--gateway", "depot")
 session = call(group, 1, "admin", "GET", "/v1/vehicles/van")[1]["session"]
 batch = {"writer": 1, "parts": [{"session": session, "next": 0, "hash": "0" * 32, "reports": ["aGk="]}]}
-link = connect(group, leader, "admin")
+link, is_cut = connect(group, leader, "admin"), threading.Event()
+shards = lambda: {str(it["id"]["shard"]): it for it in group.status()["shards"]}
+wait_for("the lead to be at home", lambda: shards()[shard]["leader"] == leader)
 
 
-def phases():
+def phases(link=None):
     shards = call(group, leader, "admin", "GET", "/v1/directory", connection=link)[1]["layout"]["shards"]
     return [shards[str(it)]["phase"] for it in [shard, *(shards[shard]["children"] or [])]]
 
 
+def cut_once_ready(*ends):
+    """The shard closes only once its leader knows that, so no word of it can reach those three."""
+    if set(ends).isdisjoint(doomed):
+        return 0
+    if not is_cut.is_set() and phases(link)[1:] == ["ready"] * 2:
+        is_cut.set()
+    return None if is_cut.is_set() else 0
+
+
+group.delay = cut_once_ready
 call(group, leader, "admin", "POST", f"/v1/shards/{shard}/split")
-deadline = time.monotonic() + 60
-while (now := phases())[1:] != ["ready"] * 2:
-    if now[0] == "closed" or time.monotonic() > deadline:
-        cannot_tell("the children were never seen to be ready")
+need(is_cut.wait(60), "the children were never ready")
 group.kill(*doomed)
 time.sleep(3)
 need(group.send("own", ["a report"], via=leader), "a vehicle's report waits too")
@@ -48,6 +59,5 @@ def is_saved():
 
 
 saved = until(is_saved, 30)
-if phases()[0] != "open":
-    cannot_tell("the control group recorded the split before it was killed")
+need(phases()[0] == "open", "the control group recorded the split before it was killed")
 verdict(not saved, f"the phases are {phases()}, and the batches got {sorted({it[0] for it in answers})}")

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from group import Group, cannot_tell, verdict
+from group import Group, need, verdict
 from mqtt import Broker
 
 broker, topics = Broker(Group([2, 2, 1]).found(), "van"), ["door", "ignition"]
@@ -22,8 +22,8 @@ for bridge in bridges:
 for topic in topics:
     bridge = broker.bridge(f"fleet/+/{topic}")
     broker.publish(f"fleet/van/{topic}", f"end-{topic}")
-    if f"end-{topic}" not in (saved := broker.await_reports("van", f"end-{topic}")):
-        cannot_tell("a lone bridge saved nothing")
+    saved = broker.await_reports("van", f"end-{topic}")
+    need(f"end-{topic}" in saved, "a lone bridge saved nothing")
     bridge.terminate()
     bridge.wait()
 missing = Counter(text for _, text in published) - Counter(saved)

@@ -8,7 +8,7 @@ cover just the reports from before it, whatever their numbers.
 import shutil
 import sys
 
-from group import cannot_tell, need, verdict
+from group import need, verdict
 from https import call
 from restore_rig import wait_for
 from survivors_rig import Survivors
@@ -34,18 +34,6 @@ def live(side, count, is_kept):
     return sent
 
 
-def term():
-    return call(group, 1, "admin", "GET", "/v1/status")[1]["logs"][1][1]["replica"]["term"]
-
-
-def elect_beyond(others):
-    """A restore keeps the side with the later term."""
-    while term() <= others:
-        group.stop()
-        group.start(*group.copied)
-        group.await_health()
-
-
 group, keeps_the_first = Survivors(), "later" in sys.argv
 is_partial, session = "part" in sys.argv, group.van
 group.enroll("witness")
@@ -55,8 +43,8 @@ need(group.report("van", ["shared"], patience=90), "an ack")
 group.take_cold_copy(snapshot=True)
 earlier = live("first", 20, keeps_the_first)
 if keeps_the_first:
-    elect_beyond(term() + 4)
-first_term = term()
+    group.outrank_the_next_fork()
+first_term = group.term()
 group.stop()
 first = [shutil.copytree(group.data(it), f"{group.root}/first{it}") for it in group.copied]
 group.start(*group.copied)
@@ -64,11 +52,10 @@ group.return_to_cold_copy()
 group.await_health()
 sent = live("second", 10, not keeps_the_first)
 if not keeps_the_first:
-    elect_beyond(first_term + 2)
+    group.elect_beyond(first_term + 2)
 group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
 kept, other = ("first", "second") if keeps_the_first else ("second", "first")
-if (witness := group.query("witness", "--skip-lost")) == ([other], 0):
-    cannot_tell("extra elections made the restore keep the other side")
+witness = group.query("witness", "--skip-lost")
 need(witness == ([kept], 0), f"the witness has {witness}")
 left = group.query("van", "--skip-lost")
 due = ["shared", *earlier] if is_partial else [] if keeps_the_first else sent

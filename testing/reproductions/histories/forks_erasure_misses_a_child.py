@@ -8,14 +8,9 @@ With --control there is no split. With `silent`, the van makes no report after i
 import shutil
 import sys
 
-from group import cannot_tell, need, verdict
-from https import call
+from group import need, verdict
 from sources_rig import CONTROL, say
 from survivors_rig import Survivors
-
-
-def term():
-    return call(group, 1, "admin", "GET", "/v1/status")[1]["logs"][1][1]["replica"]["term"]
 
 
 def report(name, *lines):
@@ -30,12 +25,7 @@ if not CONTROL:
     group.await_health()
 report("van", "private1", "private2")
 report("witness", "first")
-# A restore keeps the side with the later term.
-beyond = term() + 4
-while term() <= beyond:
-    group.stop()
-    group.start(*group.copied)
-    group.await_health()
+group.outrank_the_next_fork()
 group.stop()
 first = [shutil.copytree(group.data(it), f"{group.root}/first{it}") for it in group.copied]
 group.start(*group.copied)
@@ -47,8 +37,7 @@ if "silent" not in sys.argv:
     report("van", "later")
 report("witness", "second")
 group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
-if (witness := group.query("witness", "--skip-lost")) == (["second"], 0):
-    cannot_tell("extra elections made the restore keep the other side")
+witness = group.query("witness", "--skip-lost")
 need(witness == (["first"], 0), f"the witness has {witness}")
 say(group, "inspect", "--left-behind", f"{group.former}/data1")
 left = group.query("van", "--skip-lost")

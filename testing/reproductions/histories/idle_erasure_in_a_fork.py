@@ -4,15 +4,8 @@ the first, and must not serve that report. With `again`, the snapshots have one 
 import shutil
 import sys
 
-from group import cannot_tell, need, verdict
-from https import call
+from group import need, verdict
 from survivors_rig import Survivors
-
-
-def term():
-    logs = call(group, 1, "admin", "GET", "/v1/status")[1].get("logs", [])
-    return max((it["replica"]["term"] for name, it in logs if it and name == {"shard": 0}), default=0)
-
 
 group = Survivors()
 group.enroll("car")
@@ -21,12 +14,7 @@ if "again" in sys.argv:
     group.must("erase", "car", "--yes")
 group.take_cold_copy(snapshot=True)
 need(group.report("car", ["secret"], patience=90) and group.report("van", ["first"], patience=90), "acks")
-# A restore keeps the side that has the later term.
-began = term()
-while term() <= began + 4:
-    group.stop()
-    group.start(*group.copied)
-    group.await_health()
+group.outrank_the_next_fork()
 group.stop()
 first = [shutil.copytree(group.data(it), f"{group.root}/first{it}") for it in group.copied]
 group.start(*group.copied)
@@ -34,6 +22,5 @@ group.return_to_cold_copy()
 group.await_health()
 group.must("erase", "car", "--yes")
 group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
-if "first" not in group.query("van", "--skip-lost")[0]:
-    cannot_tell("the second side was kept")
+need("first" in group.query("van", "--skip-lost")[0], "the first side was not kept")
 verdict((left := group.query("car", "--skip-lost")) != ([], 0), f"the erased van has {left}")

@@ -7,15 +7,10 @@ import shutil
 import sys
 import time
 
-from group import cannot_tell, need, verdict
+from group import need, verdict
 from https import call
 from restore_rig import wait_for
 from survivors_rig import Survivors
-
-
-def term():
-    logs = call(group, min(group.servers), "admin", "GET", "/v1/status")[1].get("logs", [])
-    return max((it["replica"]["term"] for name, it in logs if it and name == {"shard": 0}), default=0)
 
 
 def erase():
@@ -38,12 +33,7 @@ need(group.report("car", ["later"], patience=90), "an ack")
 if "unshared" not in sys.argv:
     group.take_cold_copy(snapshot=True)
 need(group.report("van", ["first"], patience=90), "an ack")
-# A restore keeps the side that has the later term.
-began = term()
-while term() <= began + 4:
-    group.stop()
-    group.start(*group.copied)
-    group.await_health()
+group.outrank_the_next_fork()
 group.stop()
 first = [shutil.copytree(group.data(it), f"{group.root}/first{it}") for it in group.copied]
 group.start(*group.copied)
@@ -53,6 +43,5 @@ if "control" not in sys.argv:
     erase()
 print("the second side has", group.query("car", "--skip-lost"))
 group.restore_and_tidy(disks=[*first, *map(group.data, group.copied)])
-if "first" not in group.query("van", "--skip-lost")[0]:
-    cannot_tell("the second side was kept")
+need("first" in group.query("van", "--skip-lost")[0], "the first side was not kept")
 verdict((left := group.query("car", "--skip-lost")) != (["later"], 0), f"the van has {left}")

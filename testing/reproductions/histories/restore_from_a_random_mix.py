@@ -10,7 +10,6 @@ import json
 import os
 import random
 import shutil
-import signal
 import subprocess as sp
 import sys
 import time
@@ -78,14 +77,10 @@ def report():
 
 def copy():
     time.sleep(1)
-    for process in group.servers.values():
-        process.send_signal(signal.SIGSTOP)
-        os.waitpid(process.pid, os.WUNTRACED)
     disks = {it: f"{group.root}/age{len(ages)}-{it}" for it in group.servers}
-    for server, disk in disks.items():
-        sp.run(["cp", "-a", group.data(server), disk], check=True)
-    for process in group.servers.values():
-        process.send_signal(signal.SIGCONT)
+    with group.paused():
+        for server, disk in disks.items():
+            sp.run(["cp", "-a", group.data(server), disk], check=True)
     ages.append((disks, {name: len(it) for name, it in sent.items()}))
 
 

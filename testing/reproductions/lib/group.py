@@ -54,6 +54,11 @@ def copy_live_store(store, to):
     sys.exit(f"set-up failed: no copy of {store} was whole")
 
 
+def is_running(process):
+    """It has neither ended nor been paused."""
+    return process.poll() is None and ") T " not in Path(f"/proc/{process.pid}/stat").read_text()
+
+
 def verdict(broken, summary):
     print(("BROKEN: " if broken else "held: ") + summary)
     sys.exit(bool(broken))
@@ -74,6 +79,7 @@ def wait_for(what, is_true, seconds=90):
 
 
 def cannot_tell(why):
+    """Only for what a machine lacks, such as root. A set-up that has gone wrong must fail, with `need`."""
     print(f"skipped: {why}")
     sys.exit()
 
@@ -119,6 +125,7 @@ class Group:
         self.root, self.tuning, self.servers = tempfile.mkdtemp(), tuning, {}
         self.dir, self.net, self.count = f"{self.root}/group", claim_network(), 0
         atexit.register(self.close)
+        sys.addaudithook(self.forbid_live_copies)
         plan = spread_for(sites) + "".join(
             f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in range(1, len(sites) + 1)
         )
@@ -211,13 +218,34 @@ class Group:
             self.servers.pop(server).wait()
 
     @contextlib.contextmanager
-    def paused(self):
-        for process in self.servers.values():
+    def paused(self, *servers):
+        """Those servers, or else all. The signal alone is not enough: their threads run on for a moment."""
+        processes = [self.servers[it] for it in servers or self.servers]
+        for process in processes:
             process.send_signal(signal.SIGSTOP)
             os.waitpid(process.pid, os.WUNTRACED)
         yield
-        for process in self.servers.values():
+        for process in processes:
             process.send_signal(signal.SIGCONT)
+
+    def copy_disk(self, server, to, without=()):
+        """Copies a running server's data directory as it is at one moment, but for the names that match `without`."""
+        with self.paused(server):
+            shutil.copytree(
+                self.data(server), to, ignore=shutil.ignore_patterns(*without), dirs_exist_ok=True
+            )
+
+    def forbid_live_copies(self, event, args):
+        """An audit hook. A copy of a disk that is being written fails only now and then, so this fails it every time."""
+        if event == "shutil.copytree":
+            sources = args[:1]
+        elif event == "subprocess.Popen" and args[0] == "cp":
+            sources = args[1][1:-1]
+        else:
+            return
+        for server, process in list(self.servers.items()):
+            if any(Path(it).is_relative_to(self.data(server)) for it in sources) and is_running(process):
+                sys.exit(f"set-up failed: server {server} is running, so use `copy_disk` or `paused`")
 
     def restart_empty(self, *servers):
         self.kill(*(server for server in servers if server in self.servers))

@@ -52,6 +52,30 @@ class Survivors(Group):
         status, directory = call(self, server, "admin", "GET", "/v1/directory")
         return directory if status == 200 else {}
 
+    def term(self):
+        """Shard 0's."""
+        found = []
+
+        def is_told():
+            code, status = call(self, min(self.servers), "admin", "GET", "/v1/status")
+            logs = status["logs"] if code == 200 else []
+            found.extend(it["replica"]["term"] for name, it in logs if it and name == {"shard": 0})
+            return found
+
+        wait_for("shard 0's term", is_told)
+        return found[0]
+
+    def elect_beyond(self, term):
+        """Of two forks, a restore keeps the one with the later term."""
+        while self.term() <= term:
+            self.stop()
+            self.start(*self.copied)
+            self.await_health()
+
+    def outrank_the_next_fork(self):
+        """A fork from the cold copy needs one election, or two if the votes are split. This holds far more."""
+        self.elect_beyond(self.term() + 8)
+
     def recover_unsafely(self, store):
         """Does as `unsafe-recover` and `status` say, until the group is healthy. `store` is the one that the group last used."""
         self.finish_recovery(*self.begin_recovery(), store)

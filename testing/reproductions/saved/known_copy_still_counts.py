@@ -11,7 +11,6 @@ stops, and says so."""
 import glob
 import os
 import shutil
-import signal
 import subprocess as sp
 import sys
 import time
@@ -24,9 +23,8 @@ mode = (sys.argv[1:] or ["copy"])[0]
 group = Rig([1] * 5).found()
 group.must("enroll", "van", "--home", "s1")
 assert group.send("van", noise(100, 50), via=1)
-group.servers[3].send_signal(signal.SIGSTOP)
-sp.run(["cp", "-a", group.data(3), f"{group.root}/backup"], check=True)
-group.servers[3].send_signal(signal.SIGCONT)
+with group.paused(3):
+    sp.run(["cp", "-a", group.data(3), f"{group.root}/backup"], check=True)
 time.sleep(3)
 group.power_off(4, 5)
 time.sleep(8)

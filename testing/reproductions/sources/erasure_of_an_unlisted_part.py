@@ -19,9 +19,7 @@ copies = {it: f"{g.root}/copy{it}" for it in g.servers}
 
 def copy(*but):
     for s, to in copies.items():
-        shutil.copytree(
-            g.data(s), to, ignore=shutil.ignore_patterns("log", "*.partial", *but), dirs_exist_ok=True
-        )
+        g.copy_disk(s, to, without=["log", "*.partial", *but])
 
 
 copy()

@@ -21,15 +21,17 @@ since = int(time.time() * 1000)
 group.report("van", sent[20:]) or sys.exit("set-up failed: no ack")
 group.must("revoke", "stolen")
 CONTROL and group.must("compact")
+group.await_caught_up()
 time.sleep(2)
 
 copies = {it: f"{group.root}/copy{it}" for it in group.servers}
 for server, copy in copies.items():
-    shutil.copytree(group.data(server), copy, ignore=shutil.ignore_patterns("log", "*.partial"))
+    group.copy_disk(server, copy, without=["log", "*.partial"])
 CONTROL or group.must("compact")  # It stands for any flush.
 time.sleep(2)
 group.report("van", ["after-the-gap"]) or sys.exit("set-up failed: no ack")
 group.must("revoke", "stolen-later")
+group.await_caught_up()
 time.sleep(2)
 group.stop()
 for server, copy in copies.items():
