@@ -57,8 +57,8 @@ for _ in range(2 if "control" in sys.argv else 8):
             most, most_at_once = max(most, sum(weights)), max(most_at_once, len(weights))
         sleep(0.005)
     flush.kill()
+    print(f"so far, {most_at_once} flushes have been seen ready at once")
     if most > 1:
         break
-if most <= 1 and most_at_once < min(len(SITES), 4):
-    cannot_tell(f"no server was seen with more than {most_at_once} flushes ready at once")
+need(most > 1 or most_at_once >= min(len(SITES), 4), f"only {most_at_once} flushes were seen ready at once")
 verdict(most > 1, f"one server's flushes weighed {most:.2f} times as much as its loop")

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from group import BINARY, cannot_tell, verdict
+from group import BINARY, cannot_tell, need, verdict
 
 BUFFER_MS = int(sys.argv[1]) if sys.argv[1:] else 2
 WORKLOAD = f"""name = "short-buffer"
@@ -35,6 +35,5 @@ with tempfile.TemporaryDirectory() as root:
 assert not any(it["lost"] for it in links), "random loss would be a good reason for stripes"
 dropped = sum(it[way]["dropped"] for it in links for way in ("up", "down"))
 # The usual load has about ten times as many dropped.
-if not begun and not sys.argv[1:] and dropped < 1000:
-    cannot_tell(f"the buffers hardly overflowed, dropping {dropped} packets")
+need(begun or sys.argv[1:] or dropped >= 1000, f"the buffers hardly overflowed, dropping {dropped} packets")
 verdict(begun, f"stripes began {begun} times; buffers of {BUFFER_MS} ms dropped {dropped} packets")

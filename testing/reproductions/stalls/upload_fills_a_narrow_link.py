@@ -58,9 +58,8 @@ def was_busy():
     return False
 
 
-if longest <= 0.3 * BYTES_PER_S and "control" not in sys.argv and not was_busy():
-    need(sent > BUSY_S * BYTES_PER_S, "uploads")
-    cannot_tell(f"uploads were not seen to keep the link busy for {BUSY_S} s; it carried {sent >> 10} KiB")
+if longest <= 0.3 * BYTES_PER_S and "control" not in sys.argv:
+    need(was_busy(), f"uploads did not keep the link busy for {BUSY_S} s; it carried {sent >> 10} KiB")
 verdict(
     longest > 0.3 * BYTES_PER_S, f"the queue reached {longest / BYTES_PER_S:.2f} s, after {sent >> 10} KiB"
 )

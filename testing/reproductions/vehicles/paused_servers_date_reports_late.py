@@ -2,7 +2,7 @@
 they are saved. `made_ms` may be late by 2 s on the vehicle, and by the rest of a second in a server.
 
 A busy machine can add waits that nobody can count: on the vehicle between making a packet and sending it, and in servers
-once they have woken. It gives no verdict if their time spent waiting for a core explains the excess."""
+once they have woken. So the verdict says how long they waited for a core."""
 
 import json
 import os
@@ -14,7 +14,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from group import Group, cannot_tell, need, verdict
+from group import Group, need, verdict
 from stores_rig import until
 
 g = Group([1] * 5).found()
@@ -83,7 +83,5 @@ for van in vans:
     need(van.send.wait() == 0, "send")
     report = json.loads(g.must("query", van.name, "--format", "json"))[-1]
     late.append(round(report["made_ms"] / 1000 - van.packets[0][0] - van.delay, 1))
-summary = f"beyond its packet's delay, made_ms is late by {late} s"
-if 4.5 < max(late) <= 4.5 + starved:
-    cannot_tell(f"{summary}, but threads waited {starved:.1f} s for a core")
+summary = f"beyond its packet's delay, made_ms is late by {late} s; threads waited {starved:.1f} s for a core"
 verdict(max(late) > 4.5, summary)
