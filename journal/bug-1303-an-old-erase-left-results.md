@@ -11,4 +11,4 @@ Status: fixed. Found by a tester of the core.
 **A second erasure.** If the van was erased before and has not reported since, 0.2.0's call is the same, byte for byte, as a repeat of the earlier one. So it must spare later results, but it need not say that it succeeded.
 A call with no date that leaves a result or a held command now gets 409, which says to use today's `erase`. The cost is that a true repeat gets that too, if a result has come since the first.
 
-**Tests.** `commands::a_first_erasure_without_a_date_or_a_report_takes_results_and_its_repeat_does_not` in the simulation, and `released/old_erase_leaves_results.py`.
+**Tests.** `commands::a_first_erasure_without_a_date_or_a_report_takes_results_and_its_repeat_does_not` in the simulation, and `mailboxes/second_erasure_takes_a_result.py`.

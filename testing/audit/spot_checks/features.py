@@ -14,7 +14,7 @@ from pyarrow import parquet
 
 import https
 import wire
-from group import BINARY, noise
+from group import noise
 from kit import WAIT_S, Probe, archived, ask, eventually, heal, saved, shard, with_a_van
 from library import Attacker
 from previous_release import previous
@@ -36,7 +36,7 @@ def packed(*lengths):
     return wire.PACKED + lz4.block.compress(plain, store_size=False)
 
 
-def new_forms_wait_for_the_upgrade_and_the_old_release_refuses_new_roles():
+def new_forms_come_with_the_migration_and_the_old_release_refuses_new_roles():
     """P226, P233"""
     group, servers = with_a_van(binary=(old := previous())), range(1, 6)
     group.kill(*servers)
@@ -45,14 +45,13 @@ def new_forms_wait_for_the_upgrade_and_the_old_release_refuses_new_roles():
             group.data(server), f"{group.root}/old{server}", ignore=shutil.ignore_patterns("origin")
         )
     shutil.copytree(f"{group.dir}/servers", f"{group.root}/old-servers")
-    group.binary = BINARY
     group.start(*servers)
     heal(group)
     probe, aged = Probe(group).connect(), (2048 + 4).to_bytes(2, "big") + b"\x05aged"
-    assert probe.grant.features == 0 and probe.saves()
-    assert is_dropped(probe, packed(100, 100)) and is_dropped(probe, aged) and len(saved(group)) == 20
+    assert probe.grant.features == 0 and probe.saves() and len(saved(group)) == 20
 
-    group.must("upgrade", "--finalise")
+    group.migrate()
+    heal(group)
     eventually(
         "the features",
         lambda: probe.connect().grant.features == wire.PACKING | wire.AGES | wire.SURE_POINTERS,

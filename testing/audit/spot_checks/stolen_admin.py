@@ -10,7 +10,7 @@ from itertools import product
 from pyarrow import parquet
 
 import https
-from group import BINARY, pieces_in
+from group import pieces_in
 from kit import ask, eventually, heal, saved, session_of, with_a_van
 from previous_release import previous
 from versioned_bucket import VersionedBucket
@@ -24,11 +24,9 @@ def the_mandate_outlasts_every_change_of_the_group():
         os.mkdir(store)
     group.must("archive", "set", first)
     group.must("retain", "1day", "--yes")
-    group.kill(*servers)
-    group.binary, group.lake = BINARY, second
-    group.start(*servers)
+    group.migrate()
+    group.lake = second
     heal(group)
-    group.must("upgrade", "--finalise")
     (stale := copy.copy(group)).dir = shutil.copytree(group.dir, f"{group.root}/stale")
     group.must("archive", "set", second, "--yes")
     group.must("retain", "30days")

@@ -42,7 +42,7 @@ class LimitedReader(Reader):
 
 def limited_readers(root, seed):
     world, record = World(root), Record(f"{root}/record", "limited")
-    while not world.get()["is_finalised"]:
+    while not world.get()["has_every_feature"]:
         time.sleep(0.1)
     jobs = [
         (LimitedReader.any_query, 0.3),

@@ -19,7 +19,7 @@ from forgeries import examine
 from group import BINARY, verdict
 from judge import Stuck
 from limited import limited_readers
-from previous_release import previous
+from previous_release import PREVIOUS, previous
 from readers import readers
 from restores import lose_and_restore
 from rough import KINDS
@@ -73,9 +73,9 @@ def main():
     parser.add_argument(
         "--upgrade",
         nargs="?",
-        const="0.1.0",
+        const=PREVIOUS,
         metavar="RELEASE",
-        help="begin on that release, and upgrade amid the faults",
+        help="begin on that release, or else the previous one, and upgrade amid the faults",
     )
     parser.add_argument("--keep", metavar="DIR", help="copy the record and the logs here")
     parser.add_argument("--judge", metavar="DIR", help="only judge a record that was kept")
@@ -130,7 +130,7 @@ def main():
             beside=[episodes.move_the_store] * ("move" in options.also)
             + [upgrade.finalise] * bool(options.upgrade),
         )
-        if options.upgrade:  # Only now are there commands.
+        if options.upgrade:  # This one is on the new formats throughout.
             stage.storm(options.seconds / 2)
         for name, episode in (
             ("stale", episodes.use_a_stale_folder),

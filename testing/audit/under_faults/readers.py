@@ -18,7 +18,6 @@ from time import time as now
 import deltalake
 from pyarrow import parquet
 
-from group import BINARY
 from world import Record, World, number_of, spawn
 
 
@@ -214,7 +213,7 @@ class Reader:
         flags += (("--since", str(since)) if since else ()) + (("--until", str(until)) if until else ())
         try:
             done = sp.run(
-                [BINARY, "--dir", state["dir"], "export", path, *flags],
+                [state["binary"], "--dir", state["dir"], "export", path, *flags],
                 capture_output=True,
                 text=True,
                 timeout=60,

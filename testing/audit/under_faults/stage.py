@@ -22,6 +22,7 @@ import judge
 from faults import Faults
 from limited import issue_a_limited_reader
 from mailboxes import Mailboxes
+from previous_release import PREVIOUS
 from readers import Feed, Reader, Refused, persist
 from rough import KINDS, Rough
 from statuses import Statuses, WatchedRig
@@ -75,7 +76,9 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
         self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
-        self.world.set(is_finalised=False, has_sender=False, fetching=False, polling=False)
+        self.world.set(
+            binary=g.binary, has_every_feature=False, has_sender=False, fetching=False, polling=False
+        )
         self.join(*range(1, g.count + 1))
         g.found()
         self.calm_since = now()
@@ -87,16 +90,16 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
             self.start_broker()
         for _ in range(30):
             self.enrol(dice)
-        if not options.upgrade:
+        if options.upgrade in (None, PREVIOUS):
             self.use_every_feature()
         shutil.copytree(g.dir, f"{g.root}/stale")
         self.say(f"sites {self.sites}, archive after {self.after} s, {g.tuning}")
 
     def use_every_feature(self):
-        """Those that an upgrade allows only once it is finalised."""
+        """Those that a group of 0.1.0 has only once it has been upgraded."""
         self.begin_commands()
         issue_a_limited_reader(self)
-        self.world.set(is_finalised=True)
+        self.world.set(has_every_feature=True)
 
     def add_a_region(self):
         for folder in (self.far_lake, self.far_store):
@@ -368,7 +371,7 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         if purge and (removed := self.removed()):  # Or no later purge would succeed, and so none be judged.
             self.g.run("declare-wiped", *removed, timeout=20)
         if purge:  # Likewise after an upgrade.
-            self.g.run("declare-wiped", "--earlier-disks", timeout=20)
+            self.g.run("declare-wiped", "--earlier-stores", "--earlier-disks", timeout=20)
         seen = bool(samples) and bool(self.search(van, samples, 0))
         t0 = now()
         self.record("erasing", v=van["v"], below=None, id=t0)

@@ -27,16 +27,16 @@ class WatchedRig(Rig):
 
 
 class Statuses:
-    """A part of a `Stage`. It records only this release's answers, so none before an upgrade is finalised."""
+    """A part of a `Stage`. It records no answers of a group that is still on the formats of 0.1.0 or 0.2.0."""
 
     listed = frozenset()  # The servers of the last healthy status.
 
     def ask_for_status(self, *flags, timeout):
         """Gives what the command did, and the facts to record of it, if any."""
-        was_finalised, killed, t0 = self.world.value["is_finalised"], self.g.dead(), now()
+        is_recorded, killed, t0 = self.world.value["has_every_feature"], self.g.dead(), now()
         done = self.g.run("status", *flags, timeout=timeout)
         down = [it for it in killed & self.g.dead() if it[0] in self.members - self.told_to_leave]
-        return done, was_finalised and {"t0": t0, "code": done.returncode, "down": down}
+        return done, is_recorded and {"t0": t0, "code": done.returncode, "down": down}
 
     def becomes_healthy(self):
         listed = self.listed  # Any other server may be one whose `add` has yet to take effect.

@@ -1,9 +1,11 @@
-"""`--upgrade`: a group of the previous release goes forward, back and forward again, and is finalised."""
+"""`--upgrade`: a group of the previous release goes forward, back and forward again, and is finalised. A group
+that an earlier release has founded is first upgraded to the previous one."""
 
 import random
 import time
 
 from group import BINARY
+from previous_release import PREVIOUS, previous
 from world import spawn
 
 # A server counts under these whatever a peer sent that it cannot read.
@@ -11,36 +13,43 @@ UNREAD = "bad_frame", "invalid_directory", "invalid_entry"
 
 
 def roll(stage):
-    """Amid the faults and the operator's other work. Halfway through each pass, the mixed group must heal."""
-    old, new = stage.g.binary, BINARY
+    """Amid the faults and the operator's other work."""
+    old, new = previous(release=PREVIOUS), BINARY
     spawn(stage.record, watch, stage)
-
-    def pass_to(binary):
-        installing(binary, share=0.25)(stage)
-        stage.storm(stage.options.seconds, beside=[installing(binary, share=0.55)])
-        stage.heal()
-        stage.quieten()
-        stage.world.set(loaded=True)
-        installing(binary, share=1)(stage)
-        stage.heal()
-
     # A removed server's frames count as bad too, so removals wait for the last pass.
     stage.may_remove = False
+    if stage.g.binary != old:
+        give_the_operator(stage, old)
+        pass_to(stage, old)
+        finalise(stage)
+        stage.use_every_feature()
     give_the_operator(stage, new)
-    pass_to(new)
-    pass_to(old)
+    pass_to(stage, new)
+    pass_to(stage, old)
     give_the_operator(stage, old)
     stage.settle()
     give_the_operator(stage, new)
     stage.may_remove = True
-    pass_to(new)
+    pass_to(stage, new)
+
+
+def pass_to(stage, binary):
+    """Halfway through, the mixed group must heal."""
+    installing(binary, share=0.25)(stage)
+    stage.storm(stage.options.seconds, beside=[installing(binary, share=0.55)])
+    stage.heal()
+    stage.quieten()
+    stage.world.set(loaded=True)
+    installing(binary, share=1)(stage)
+    stage.heal()
 
 
 def give_the_operator(stage, binary):
-    """It runs the commands, the table's keeper and the feed, and any server that is added."""
+    """It runs the commands, exports, the table's keeper and the feed, and any server that is added."""
     g = stage.g
     g.installed = {server: g.installed.get(server, g.binary) for server in stage.members}
     g.binary = binary
+    stage.world.set(binary=binary)
     stage.run_followers(restart=True)
 
 
@@ -73,7 +82,6 @@ def installing(binary, share):
 def finalise(stage):
     with stage.enrolling:
         stage.insist("upgrade", "--finalise", "--unprotected")
-        stage.use_every_feature()
 
 
 def watch(stage):

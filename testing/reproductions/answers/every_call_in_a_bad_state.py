@@ -117,7 +117,7 @@ STATES = {
 if STATE == "two-regions":
     group = FleetWithRegions(SITES, regions=["eu"] * 6 + ["us"] * 5)
 elif STATE == "unfinalised":
-    group = Fleet(SITES, binary=previous(release="0.2.0"))
+    group = Fleet(SITES, binary=previous(release="0.3.0"))
     group.binary = Group.binary
 else:
     group = Fleet(SITES)

@@ -1,5 +1,5 @@
 """`recover` waits at its question, and another operator adds a server meanwhile. That server must not be dropped.
-With `released`, the servers run 0.2.0, which checks nothing. With `despite`, the operator has said that a thief adds servers."""
+With `released`, the servers run 0.3.0, which checks nothing. With `despite`, the operator has said that a thief adds servers."""
 
 import os
 import pty
@@ -11,7 +11,7 @@ from group import BINARY, need, verdict
 from machines import Machines
 from previous_release import previous
 
-g = Machines([1] * 5, binary=previous(release="0.2.0") if "released" in sys.argv else BINARY).found()
+g = Machines([1] * 5, binary=previous(release="0.3.0") if "released" in sys.argv else BINARY).found()
 g.installed, g.binary = dict.fromkeys(range(1, 7), g.binary), BINARY
 own, desk = g.dir, shutil.copytree(g.dir, f"{g.root}/desk", ignore=shutil.ignore_patterns("servers"))
 options = ["--despite-additions"] * ("despite" in sys.argv)

@@ -1,7 +1,7 @@
 """A part is saved on 0.2.0, and its answer is lost. The upgrade is finalised, and the vehicle is then taken away and given
 back. The gateway sends the part again, and obeys the answer."""
 
-from group import BINARY, Group, need, verdict
+from group import Group, need, verdict
 from https import call
 from previous_release import previous
 from stores_rig import until
@@ -24,10 +24,8 @@ def is_saved():
 
 
 need(until(is_saved, 60), "the first try")
-group.binary = BINARY
-group.install(BINARY)
+group.migrate()
 group.await_health()
-group.must("upgrade", "--finalise")
 group.must("enroll", "van", "--replace")
 group.must("enroll", "van", "--replace", "--gateway", "depot")
 need(until(is_saved, 60), "the second try")

@@ -15,7 +15,7 @@ from previous_release import restores_in_place
 from reader import Reader
 from restore_rig import Fleet
 
-restores_in_place()
+restores_in_place(times=2)
 
 RESTORED = [1, 2, 3, 4]
 

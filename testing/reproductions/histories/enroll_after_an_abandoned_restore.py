@@ -7,11 +7,11 @@ import glob
 import os
 import subprocess as sp
 
-from group import verdict
+from group import BINARY, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet, wait_for
 
-restores_in_place()
+restores_in_place(times=0)
 
 group = Fleet([1] * 5).found().with_archive()
 group.enroll("van")
@@ -29,16 +29,16 @@ group.stop()
 for server in everyone:
     os.rename(group.data(server), f"{group.data(server)}.latest")
 group.return_to_cold_copy()
-group.install(group.restorer)
 restore = sp.Popen(group.command("restore", "--in-place", "--yes"))
 wait_for("the roll call", lambda: glob.glob(f"{group.lake}/group-*/roll-call"))
 restore.kill(), restore.wait()
 group.lose_every_disk()
-group.installed = {}
+group.binary = BINARY
 is_refused = group.run_from(group.dir, "enroll", "truck").returncode != 0
 for server in everyone:
     os.rename(f"{group.data(server)}.latest", group.data(server))
 group.start(*everyone)
+group.migrate()
 group.await_health()
 assert group.report("van", ["b"])
 

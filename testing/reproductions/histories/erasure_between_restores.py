@@ -16,7 +16,7 @@ from group import verdict
 from history_rig import enroll, new_group
 from previous_release import restores_in_place
 
-restores_in_place()
+restores_in_place(times=3 if "too-high" in sys.argv else 1)
 
 group = new_group()
 enroll(group, "van")
@@ -45,5 +45,5 @@ restored(group, "50")
 if "too-high" in sys.argv:
     await_backups(lake)
     restored(group, "30")
-answer = query(group, "van")
+answer = query(group, "van", "--skip-lost")
 verdict(answer != expected, f"a query should give {len(expected)} reports, and gives {told(answer)}")

@@ -9,7 +9,7 @@ from group import verdict
 from history_rig import enroll, new_group
 from previous_release import restores_in_place
 
-restores_in_place()
+restores_in_place(times=0)
 
 group = new_group()
 enroll(group, "van")
@@ -18,6 +18,7 @@ lake = lake_of(group)
 os.makedirs(f"{folder}/owners", exist_ok=True)
 open(f"{folder}/owners/1-00000000deadbeef", "w").close()
 open(f"{folder}/left", "w").write("255 4000000000 9 s3://his-own")
+group.migrate()
 # The servers then have to ask whose the store is.
 take_cold_copy(group)
 

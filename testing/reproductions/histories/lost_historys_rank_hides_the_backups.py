@@ -35,9 +35,6 @@ g.return_to_cold_copy()
 g.dir = old
 time.sleep(2)
 restore = ("restore", "--in-place", "--yes", "--revoked", "/dev/null")
-# Backups are made in a pause too, so they tell of the roll.
-assert "first run `wrenfield root roll` as you did then" in g.run(*restore).stderr
-g.must("root", "roll", f"{g.dir}/successor/root-1.key")
 print(g.must(*restore))
 g.with_archive(after="1day")
 if "control" in sys.argv:

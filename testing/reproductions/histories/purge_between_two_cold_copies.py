@@ -5,6 +5,7 @@ local: the earlier copy has the reports on its disks, and keeps them there. The 
 compacted: likewise, but the earlier copy compacts them with newer ones, and archives that.
 emptied: the purge takes every report of an object that only the later copy lists."""
 
+import glob
 import subprocess as sp
 import sys
 import time
@@ -12,7 +13,7 @@ import time
 from erasure_rig import files_with, query, secrets, send, told, until
 from group import verdict
 from history_rig import enroll
-from previous_release import restores_in_place
+from previous_release import restore_without_backups, restores_in_place
 from restore_rig import Fleet
 
 restores_in_place()
@@ -60,10 +61,13 @@ if mode == "compacted":
 group.must("erase", "van", "--now", "--yes")
 if left := files_with(erased, group.lake):
     verdict(True, f"the purge left erased reports in {left}")
-go_back("later")
+restore_without_backups(group, glob.glob(f"{group.root}/later*"))
 
-is_whole = until(lambda: query(group, other) == kept and group.run("feed").returncode == 0, 60)
-answer, feed = query(group, other), group.run("feed")
+is_whole = until(
+    lambda: query(group, other, "--skip-lost") == kept and group.run("feed", "--skip-lost").returncode == 0,
+    60,
+)
+answer, feed = query(group, other, "--skip-lost"), group.run("feed", "--skip-lost")
 if not is_whole:
     group.show("after the second restore")
     verdict(

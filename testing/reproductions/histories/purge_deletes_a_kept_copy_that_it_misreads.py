@@ -9,7 +9,7 @@ import subprocess as sp
 from erasure_rig import query, secrets, send, told, until
 from group import verdict
 from history_rig import enroll
-from previous_release import restores_in_place
+from previous_release import restore_without_backups, restores_in_place
 from restore_rig import Fleet
 
 restores_in_place()
@@ -56,6 +56,9 @@ erase = lambda seconds: group.run("erase", "van", "--now", "--yes", timeout=seco
 until(lambda: erase(5) or "which no shard lists" in str(group.status()), 120, "the purge to come to them")
 garble_or_mend()
 until(lambda: erase(30), 120, "the purge to end, now that they can be read")
-go_back_to("later")
-is_whole = until(lambda: query(group, other) == kept, 60)
-verdict(not is_whole, f"of {len(kept)} reports that nobody erased, a query gives {told(query(group, other))}")
+restore_without_backups(group, glob.glob(f"{group.root}/later*"))
+is_whole = until(lambda: query(group, other, "--skip-lost") == kept, 60)
+verdict(
+    not is_whole,
+    f"of {len(kept)} reports that nobody erased, a query gives {told(query(group, other, '--skip-lost'))}",
+)

@@ -13,7 +13,7 @@ from previous_release import restores_in_place
 from reader import Reader
 from restore_rig import Fleet, wait_for
 
-restores_in_place()
+restores_in_place(times=0)
 
 ALL = [1, 2, 3, 4, 5]
 
@@ -45,16 +45,17 @@ def stopped():
 
 swap_disks(ALL, "real", "copy")
 wait_for("the spare machines", lambda: group.status().get("condition"))
-group.install(group.restorer)
 said = group.run_from(spare, "restore", "--in-place", "--rehearse", "--yes", "--revoked", "/dev/null")
 assert said.returncode == 0
 rehearsal = until(lambda: history_at(5), 60, "the rehearsal's history")
-group.installed = {}
 swap_disks(ALL, "spare", "real")
+group.migrate()
 group.await_health()
 assert group.report("van", ["real"], patience=60)
 
 group.installed[5] = group.restorer  # Today's servers refuse a rehearsal's disk.
+own = group.config
+group.config = lambda it: own(it).replace(group.dir, spare) if it in group.installed else own(it)
 swap_disks([5], "real", "spare")
 wait_for("the spare machine", lambda: history_at(5) == rehearsal)
 if until(stopped, 10):
@@ -73,6 +74,7 @@ else:
     if group.run_from(group.dir, "root", "roll", f"{group.dir}/successor/root-1.key", timeout=90).returncode:
         verdict(True, "the roll failed")
 
+group.installed = {}
 swap_disks([5], "spare", "real")
 is_served = group.report("van", ["later"], patience=60)
 group.await_health()

@@ -14,7 +14,7 @@ from group import copy_live_store, verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet
 
-restores_in_place()
+restores_in_place(times=2 if "again" in sys.argv else 1)
 
 group = Fleet([1] * 5).found().with_archive()
 group.take_cold_copy()

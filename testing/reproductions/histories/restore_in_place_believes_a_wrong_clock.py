@@ -1,9 +1,7 @@
 """A group with no archive goes back to its cold copy twice, the second time with the copy of the authority's folder
 that was made with it. The operator's clock is an hour `ahead` for the first restore, or `behind` for the second.
 If the command refuses, the operator sets the clock and runs it again. Server 5 then boots on its disk of the lost
-history. It must stop, and the restored servers must go on.
-
-It also checks that `--trust-clock` lets the command go on, when it is the servers' clocks that are wrong."""
+history. It must stop, and the restored servers must go on."""
 
 import os
 import shutil
@@ -15,7 +13,7 @@ from previous_release import restores_in_place
 from reader import Reader
 from restore_rig import Fleet
 
-restores_in_place()
+restores_in_place(times=0)
 
 RESTORE = ("restore", "--in-place", "--yes", "--revoked", os.devnull)
 
@@ -58,6 +56,7 @@ os.mkdir(group.data(5))
 shutil.rmtree(f"{group.dir}/authority")
 shutil.copytree(f"{kept}/authority", f"{group.dir}/authority")
 restore(-3600 * ("behind" in sys.argv))
+group.migrate()
 
 group.power_off(5)
 shutil.rmtree(group.data(5))
@@ -69,6 +68,4 @@ group.enroll("new")
 if not group.report("new", ["restored"], patience=60) or stopped() != [5]:
     verdict(True, f"servers {stopped()} have stopped, or no report is acknowledged")
 
-group.dial("clock", 3600, *group.servers)
-group.return_to_cold_copy()
-verdict(group.run_from(group.dir, *RESTORE, "--trust-clock").returncode, "with --trust-clock, see above")
+verdict(False, "only the server on the lost history's disk has stopped")

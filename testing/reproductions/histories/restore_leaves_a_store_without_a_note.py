@@ -1,13 +1,13 @@
 """A restore in place goes back to the store that the copies name, and the later store still passes for the latest.
 
 Cold copy; move from store A to B; restore with --from B, as it insists; revoke and erase; restore with the same command.
-If that is refused, the operator does as it says. With `archive`, the second restore founds a new group.
+If that is refused, the operator does as it says. With `archive`, the second restore has no disks.
 """
 
 import sys
 
 from group import copy_live_store, verdict
-from previous_release import restores_in_place
+from previous_release import restore_again, restores_in_place
 from restore_rig import Fleet, Restored
 
 restores_in_place()
@@ -41,12 +41,11 @@ if "archive" in sys.argv:
         group = Restored(home, "--from", a)
     group.found()
 else:
-    group.return_to_cold_copy()
-    done = group.run("restore", "--in-place", "--yes", "--from", b)
+    copies = [f"{group.root}/copy{it}" for it in group.copied]
+    done = restore_again(group, copies, "--from", b)
     if done.returncode:
         assert f"{a}, which you should check and give as --from too" in done.stderr, done.stderr
-        group.must("restore", "--in-place", "--yes", "--from", b, "--from", a)
-    group.await_health()
+        restore_again(group, copies, "--from", b, "--from", a).check_returncode()
 erased, _ = group.query("van")
 saves = group.report("van", ["c"], home=home, patience=8)
 verdict(bool(erased) or saves, f"the erased van gives {erased}; the revoked van saves reports: {saves}")

@@ -1,4 +1,4 @@
-"""A second `restore --in-place` erases and purges acknowledged reports that nobody erased.
+"""A second restore erases and purges acknowledged reports that nobody erased.
 
 A shard splits after a cold copy, and a van is erased at 100 reports. The group goes back to the copy,
 where the van has 10, and the van saves 50 new ones. The backups of the lost history's children stay in the
@@ -35,7 +35,7 @@ time.sleep(3)
 take_cold_copy(group, "second")
 restored(group, "second")
 time.sleep(20)
-answer = query(group, "van")
+answer = query(group, "van", "--skip-lost")
 print(
     "query:",
     told(answer),

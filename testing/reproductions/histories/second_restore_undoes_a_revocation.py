@@ -1,4 +1,4 @@
-"""A second `restore --in-place` undoes a revocation, or brings back a replaced key.
+"""A second restore undoes a revocation, or brings back a replaced key.
 
 Arguments: revoke|replace|later|unheard [control].
 
@@ -13,7 +13,7 @@ import shutil
 import sys
 
 from group import copy_live_store, verdict
-from previous_release import restores_in_place
+from previous_release import restore_again, restores_in_place
 from restore_rig import Fleet
 
 restores_in_place()
@@ -70,7 +70,8 @@ group.must(*(["enroll", "van", "--replace"] if mode == "replace" else ["revoke",
 assert not saves(stolen)
 if is_later:
     rename_copies("later", "copy")
-restore()
+group.await_backups()
+restore_again(group, glob.glob(f"{group.root}/copy*")).check_returncode()
 print(group.must("vehicle", "van"))
 is_back = saves(stolen)
 is_shut_out = mode == "replace" and not saves(keep("new"))

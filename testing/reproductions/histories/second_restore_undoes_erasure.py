@@ -34,6 +34,6 @@ group.must("rekey", "--fresh")
 await_backups(lake)
 # The last backups of the first history, which alone have the whole erasure, are from before the rekey.
 if is_refused(return_to_cold_copy(group, "second"), "give --trust-earlier-backups"):
-    group.must("restore", "--in-place", "--yes", "--trust-earlier-backups")
-answer = query(group, "van")
+    return_to_cold_copy(group, "second", "--trust-earlier-backups").check_returncode()
+answer = query(group, "van", "--skip-lost")
 verdict(answer != [], f"a query of the erased van gives {told(answer)}")

@@ -17,7 +17,7 @@ from group import verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet
 
-restores_in_place()
+restores_in_place(times=2)
 
 RESTORED = [1, 2, 3, 4]
 

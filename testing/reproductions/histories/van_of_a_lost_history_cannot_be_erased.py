@@ -1,12 +1,11 @@
 """A van that the root key enrolled while the group was away reports without being registered. Its 20 reports are archived,
 and the group goes back to a cold copy from before them. `erase --now` must take them out of the store.
-With `elsewhere` the van was enrolled from another copy of the folder, and is erased by its session id.
-With `finalised` the upgrade is finalised first, so that this release's command also takes the last step."""
+With `elsewhere` the van was enrolled from another copy of the folder, and is erased by its session id."""
 
 import shutil
 import sys
 
-from erasure_rig import erase_now, files_with, query, secrets, send, told, until
+from erasure_rig import erase_now, files_with, query, secrets, send, told
 from group import verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet
@@ -34,14 +33,7 @@ group.await_health()
 print("query:", told(query(group, "van")), "; the store:", files_with(sent, group.lake))
 unasked = group.run("erase", name, "--now").returncode
 before = files_with(sent, group.lake)
-if "finalised" in sys.argv:
-    finalise = lambda: group.run("upgrade", "--finalise", "--unprotected").returncode == 0
-    until(finalise, 300, "the upgrade to be finalised")
-    group.restorer = None
-    group.must("status", "--wait", "--timeout", "300s", timeout=330)
-    done = erase_now(group, name, timeout=300)
-else:
-    done = group.run("erase", name, "--yes", "--now")
+done = erase_now(group, name, timeout=300)
 print("erase:", done.returncode, done.stdout, done.stderr)
 stored = files_with(sent, group.lake)
 verdict(

@@ -13,6 +13,7 @@ import sys
 import time
 
 from group import pieces_in
+from previous_release import restore_again
 
 
 def secrets(count, size=600):
@@ -130,7 +131,10 @@ def take_cold_copy(group, name="copy"):
 
 
 def return_to_cold_copy(group, name="copy", *args):
-    """Release 0.1.0 starts on that copy and restores it in place, and is then upgraded."""
+    """Release 0.1.0 starts on that copy and restores it in place. A group that has been migrated is restored from it."""
+    if group.binary != group.restorer:
+        disks = glob.glob(f"{group.root}/{name}/*")
+        return restore_again(group, disks, "--from", f"{group.root}/lake", *args)
 
     def put_back(_):
         servers = sorted(map(int, os.listdir(f"{group.root}/{name}")))
@@ -140,12 +144,9 @@ def return_to_cold_copy(group, name="copy", *args):
             shutil.copytree(f"{group.root}/{name}/{server}", group.data(server))
         return servers
 
-    group.installed = dict.fromkeys(range(1, group.count + 1), group.restorer)
     reboot_all(group, put_back)
     time.sleep(3)
-    done = group.run("restore", "--in-place", "--yes", *args)
-    group.install(group.binary)
-    return done
+    return group.run("restore", "--in-place", "--yes", *args)
 
 
 def restored(group, name="copy"):

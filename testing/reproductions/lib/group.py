@@ -118,10 +118,10 @@ class Group:
     # After a restore, the rig's server 1 is the new group's server `renumbered` + 1.
     renumbered = 0
     # See previous_release.restores_in_place.
-    restorer = None
+    restorer, restores_left = None, 0
 
     def __init__(self, sites, flush_bytes=None, binary=BINARY, **tuning):
-        self.binary, self.installed = binary, {}
+        self.binary, self.installed = self.restorer or binary, {}
         self.root, self.tuning, self.servers = tempfile.mkdtemp(), tuning, {}
         self.dir, self.net, self.count = f"{self.root}/group", claim_network(), 0
         atexit.register(self.close)
@@ -161,37 +161,37 @@ class Group:
             self.edit(self.config(server), rf"{key} = .*", f"{key} = {value}")
 
     def command(self, *args):
-        is_restorers = self.restorer and (args[0] == "init" or "--in-place" in args)
-        return [self.restorer if is_restorers else self.binary, "--dir", self.dir, *map(str, args)]
+        return [self.binary, "--dir", self.dir, *map(str, args)]
 
     def server_command(self, server):
         return [self.installed.get(server, self.binary), "server", "--config", self.config(server)]
 
     def install(self, binary):
-        """Restarts the running servers on that release, and gives them a while to find each other."""
-        running, self.installed = list(self.servers), dict.fromkeys(range(1, 100), binary)
-        running = [it for it in running if self.servers[it].poll() is None]
+        """Stops the running servers, and starts them all on that release, which also runs the commands from then on."""
+        running = [it for it, process in self.servers.items() if process.poll() is None]
         self.kill(*running)
+        self.binary, self.installed = binary, {}
         self.start(*running)
-        deadline = time.monotonic() + (3 if binary == self.restorer else 30)
-        while self.status().get("condition") in (None, "stalled") and time.monotonic() < deadline:
-            time.sleep(0.3)
+
+    def migrate(self, declares_wiped=True):
+        """Takes a group of an earlier release to this one, as docs/upgrading.md says for 0.1.0 and 0.2.0."""
+        self.install(BINARY)
+        self.await_answers(*self.servers)
+        said = self.must("upgrade", "--finalise", timeout=300)
+        if declares_wiped:
+            self.must("declare-wiped", "--earlier-stores", "--earlier-disks")
+        return said
 
     def run(self, *args, input=None, timeout=120):
-        if self.restorer and "--in-place" in args and self.installed.get(1) != self.restorer:
-            self.install(self.restorer)
-            done = self.run(*args, input=input, timeout=timeout)
-            self.install(self.binary)
-            return done
         try:
-            options = {"capture_output": True, "text": True, "input": input, "timeout": timeout}
-            done = sp.run(self.command(*args), **options)
-            if self.restorer and "`declare-wiped` needs the group's upgrade to be finalised" in done.stderr:
-                # The purge is over. To finalise would shut out the restorer, which asks about no other place.
-                return sp.run([self.restorer, *self.command(*args)[1:]], **options)
-            return done
+            done = sp.run(self.command(*args), capture_output=True, text=True, input=input, timeout=timeout)
         except sp.TimeoutExpired:
             return sp.CompletedProcess(args, TIMED_OUT, "", "timed out")
+        if self.restores_left and "--in-place" in args and not done.returncode:
+            self.restores_left -= 1
+            if not self.restores_left:
+                self.migrate()
+        return done
 
     def must(self, *args, **options):
         done = self.run(*args, **options)

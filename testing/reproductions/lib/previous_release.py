@@ -1,5 +1,8 @@
 """An earlier release, as `scripts/previous-release` builds it from git's history."""
 
+import glob
+import os
+import shutil
 import subprocess as sp
 import sys
 from pathlib import Path
@@ -8,6 +11,8 @@ from group import Group
 
 SCRIPT = Path(__file__).resolve().parents[3] / "scripts/previous-release"
 NO_HISTORY = 77
+# The only release whose servers run beside today's.
+PREVIOUS = "0.3.0"
 
 
 def previous(part="wrenfield", release="0.1.0"):
@@ -21,7 +26,33 @@ def previous(part="wrenfield", release="0.1.0"):
     return done.stdout.strip()
 
 
-def restores_in_place():
-    """For cases about a group that 0.1.0 has restored in place, which today's servers must go on serving. That release then
-    founds every group, and takes the servers back for each `restore --in-place`. Today's does all the rest."""
-    Group.restorer = previous()
+def restores_in_place(times=1):
+    """For cases about a group that 0.1.0 has restored in place, which today's servers must go on serving. That release
+    runs the servers and the commands until `restore --in-place` has succeeded so many times. The group is then migrated.
+    With 0, the script migrates it."""
+    Group.restorer, Group.restores_left = previous(), times
+
+
+def restore_again(group, disks, *options):
+    """Takes a migrated group back to copies once more, which is now today's `restore`. Unless that is refused, the
+    operator then wipes what the old group has left, since a purge would wait for it."""
+    old = Path(group.dir, "admin/group.id").read_text().strip()
+    servers = [it + group.renumbered for it in range(1, group.count + 1)]
+    group.await_health = lambda: None
+    done = group.restore(*options, disks=disks)
+    del group.await_health
+    if not done.returncode:
+        shutil.rmtree(group.former)
+        for store in glob.glob(f"{group.root}/*/group-{old}"):
+            shutil.rmtree(store)
+        group.must("declare-wiped", *servers, "--earlier-stores", "--earlier-disks")
+        group.await_health()
+    return done
+
+
+def restore_without_backups(group, disks):
+    """For cases about the objects that `disks` list. Given a later history's backups, `restore` would follow those."""
+    group.kill(*group.servers)
+    for folder in "backups", "footprints":
+        shutil.rmtree(*glob.glob(f"{group.lake}/group-*/{folder}"))
+    restore_again(group, disks, "--revoked", os.devnull).check_returncode()

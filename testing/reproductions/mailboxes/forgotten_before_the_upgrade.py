@@ -3,7 +3,7 @@ The rollout's cancel must fail. That of a later one must succeed, though mailbox
 
 from pathlib import Path
 
-from group import BINARY, Group, need, verdict
+from group import Group, need, verdict
 from previous_release import previous
 
 group = Group([2, 2, 1], binary=previous(release="0.2.0")).found()
@@ -26,12 +26,7 @@ for van in "abc":
 group.must("command", "send", *rollout("first", "a", "b"), "--payload", "unlock")
 need("unlock" in group.must("receive", "a", "--to", group.addresses(1)[0], "--patience", 60), "a result")
 change_a_setting("a")
-group.binary = BINARY
-for server in range(1, 6):
-    group.kill(server)
-    group.start(server)
-    group.must("status", "--wait")
-group.must("upgrade", "--finalise")
+group.migrate()
 group.must("status", "--wait")
 change_a_setting("c")
 group.must("command", "send", "b", "--key", "later", "--payload", "lock")

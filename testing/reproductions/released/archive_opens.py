@@ -1,4 +1,4 @@
-"""Today's programs go on with the table that 470dfff1 kept, and restore a group from its archive alone."""
+"""Today's programs go on with the table that a release kept, and restore a group from its archive alone."""
 
 import glob
 import json

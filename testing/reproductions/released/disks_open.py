@@ -29,6 +29,10 @@ expected, address = group.expected, group.addresses(group.count)[0]
 group.dial("clock", 3 * 365 * 86400, "operator", *group.ids)
 os.environ.update(LD_PRELOAD=group.shim, DIALS=f"{group.root}/dialoperator")
 group.start(*group.ids)
+# Today's servers serve on the formats of 0.3.0, and on no earlier ones.
+if COMMIT != "c0e8f559":
+    had_no_mandate = COMMIT == "470dfff1"
+    assert ("the root allows history to go to" in group.migrate(declares_wiped=False)) == had_no_mandate
 everything_is_as_it_was()
 assert feed(group, "cursors") == expected["after_cursors"]
 if not os.path.exists(os.environ["WRENFIELD_KAFKA"]):
@@ -36,8 +40,7 @@ if not os.path.exists(os.environ["WRENFIELD_KAFKA"]):
 else:
     assert Kafka(expected["kafka"]).sink(group, len(expected["after_cursors"])) == expected["after_cursors"]
 
-had_no_mandate = COMMIT == "470dfff1"
-assert ("the root allows history to go to" in group.must("upgrade", "--finalise")) == had_no_mandate
+assert "the root allows history to go to" not in group.must("upgrade", "--finalise")
 os.rename("group/authority", "vault")
 assert "needs the root key" in group.run("retain", "1s", "--yes").stderr
 os.rename("vault", "group/authority")
@@ -55,4 +58,4 @@ assert tracker.drain(60) and group.query("tracker") == (["tracker-sent", "tracke
 os.environ["WRENFIELD_CREDENTIALS"] = "group/credentials/factory.enroller"
 group.enroll("newcomer")
 assert group.report("newcomer", ["hello"], patience=60)
-verdict(False, "all that the release stored was read, before and after its upgrade")
+verdict(False, "all that the release stored was read, before and after a compaction")

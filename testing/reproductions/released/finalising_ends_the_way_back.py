@@ -1,5 +1,7 @@
-"""Follows docs/upgrading.md on a group that an earlier release founded. Any server can go back until the upgrade is
-finalised. After that the old binary is refused by name and changes nothing, and earlier copies still restore."""
+"""Follows docs/upgrading.md on a group of the previous release. Any server can go back until the upgrade is
+finalised. After that the old binary is refused by name and changes nothing, and earlier copies still restore.
+
+The argument names an earlier release, from which that group has itself been upgraded."""
 
 import glob
 import os
@@ -9,10 +11,10 @@ import sys
 from pathlib import Path
 
 from group import BINARY, verdict
-from previous_release import previous
+from previous_release import PREVIOUS, previous
 from restore_rig import Fleet, wait_for
 
-OLD = previous("wrenfield", *sys.argv[1:])
+OLD, FOUNDER = previous(release=PREVIOUS), previous(release=sys.argv[1] if sys.argv[1:] else PREVIOUS)
 
 
 def install(binary, *servers):
@@ -53,8 +55,13 @@ def old_binary_is_refused(reason, *args):
     assert files() == before
 
 
-group, sent = Fleet([1] * 5, binary=OLD).found(), []
+group, sent = Fleet([1] * 5, binary=FOUNDER).found(), []
 group.enroll("van")
+if FOUNDER != OLD:
+    report()
+    group.install(OLD)
+    group.await_health()
+    group.must("upgrade", "--finalise")
 group.must("credential", "issue", "reader", "partner")
 partner = shutil.copytree(f"{group.dir}/credentials/partner.reader", f"{group.root}/partner")
 group.take_cold_copy()

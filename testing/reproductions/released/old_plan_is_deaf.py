@@ -30,8 +30,8 @@ heard = [founded.hears_anycast("van")]
 founded.stop()
 
 restored = OnOneMachine([1] * 5, binary=sys.argv[1])
-restored.binary = BINARY
 restored.found().enroll("van")
+restored.binary = BINARY
 restored.must_restore("--revoked", "/dev/null")
 heard.append(restored.hears_anycast("cab"))
 verdict(not all(heard), f"the founded group and the restored one hear the anycast address: {heard}")

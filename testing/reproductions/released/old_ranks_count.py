@@ -2,8 +2,9 @@
 mere blackout for what it is, but serve nobody on those snapshots until they have been restored."""
 
 import os
+import shutil
 
-from group import BINARY, verdict
+from group import verdict
 from previous_release import previous
 from restore_rig import Fleet, wait_for
 
@@ -21,17 +22,22 @@ ranks = f"{group.lake}/group-{group.id}/ranks"
 wait_for("the ranks", lambda: all(os.path.exists(f"{ranks}/{shard}") for shard in range(5)))
 
 group.stop()
-backups, group.binary = group.backups(), BINARY
+backups = group.backups()
+unfinalised = group.copy_folder("unfinalised")
 group.start(*group.copied)
+group.migrate()
 if not group.report("van", ["a3"], patience=120):
     verdict(True, "the latest disks are held up: " + group.run("status").stdout)
 group.lose_every_disk()
-assert not os.path.exists(f"{group.lake}/group-{group.id}/footprints"), "the upgrade is not finalised"
+# As if the snapshots had been taken for the latest disks, and were the first to be migrated.
+shutil.rmtree(f"{group.dir}/servers"), shutil.rmtree(f"{group.dir}/authority")
+shutil.copytree(unfinalised, group.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("vehicles"))
 os.rename(ranks, f"{group.root}/ranks")
 group.remove_traces(group.lake, backups)
 os.rename(f"{group.root}/ranks", ranks)
 
 group.return_to_cold_copy()
+print(group.run("upgrade", "--finalise"))
 is_served = lambda: group.report("stolen", ["x"], patience=3)
 signs = lambda: [it["rolled_back"] for it in group.status().get("shards", [])]
 wait_for("every shard's sign, or an ack", lambda: signs() == ["behind_backup"] * 5 or is_served())

@@ -1,4 +1,4 @@
-"""The vehicles of 470dfff1, as that commit builds them, report to a new group beside today's, through a rekey,
+"""The vehicles of the release that is given, as it builds them, report to a new group beside today's, through a rekey,
 a split, a fresh rekey and a blackout. All keep running, except that the C program starts anew each time."""
 
 import atexit
@@ -10,8 +10,8 @@ from group import BINARY, verdict
 from previous_release import previous
 from restore_rig import Fleet, wait_for
 
-OLD, FIRMWARE = previous(), previous("firmware")
-os.chdir(previous("source"))
+OLD, FIRMWARE, SOURCE = (previous(part, sys.argv[1]) for part in ("wrenfield", "firmware", "source"))
+os.chdir(SOURCE)
 
 from tracker import Tracker
 

@@ -9,10 +9,9 @@ from previous_release import previous
 
 first = previous(release="0.2.0") if "--after-0.2.0" in sys.argv else BINARY
 earlier = previous("wrenfield", *(it for it in sys.argv[1:] if not it.startswith("--")))
-group = Group([1] * 5, binary=earlier)
+group = Group([1] * 5, binary=earlier).found()
 group.must("enroll", "van")
-group.binary = BINARY
-group.found()
+group.migrate()
 group.binary = first
 assert group.send("van", [0], via=1, patience=90)
 group.binary = BINARY

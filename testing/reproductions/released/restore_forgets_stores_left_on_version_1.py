@@ -1,5 +1,5 @@
 """Bug 1349. A group of 0.1.0 moves its archive, and is upgraded and finalised. `erase --now` rightly fails until
-`declare-wiped --earlier-stores`. A restore from version 3's backups and disks forgets that, and `erase --now` then exits 0 while
+`declare-wiped --earlier-stores`. A restore from today's backups and disks forgets that, and `erase --now` then exits 0 while
 the store that was left has every report.
 
 With --control, there is no restore."""
@@ -7,7 +7,7 @@ With --control, there is no restore."""
 import shutil
 
 from erasure_rig import files_with, secrets, send
-from group import BINARY, copy_live_store, need, verdict
+from group import copy_live_store, need, verdict
 from previous_release import previous
 from sources_rig import CONTROL, Group, say
 
@@ -18,10 +18,8 @@ group.await_archived()
 group.must("archive", "pause")
 first, group.lake = group.lake, copy_live_store(group.lake, f"{group.root}/second-lake")
 group.with_archive("1s")
-group.binary = BINARY
-group.install(BINARY)
+group.migrate(declares_wiped=False)
 group.await_health()
-group.must("upgrade", "--finalise")
 group.await_backups()
 if not CONTROL:
     old = group.id

@@ -1,12 +1,21 @@
 """Bug 1342. A group of 0.2.0 moves its archive, and is upgraded and finalised. No backup is renewed for that, so for up to
 an hour a restore from the archive forgets the store that was left, and `erase --now` exits 0 while that has every report."""
 
+import contextlib
 import shutil
+from pathlib import Path
 
 from erasure_rig import files_with, secrets, send, until
-from group import BINARY, copy_live_store, need, verdict
+from group import copy_live_store, need, verdict
 from previous_release import previous
 from sources_rig import Group, say
+
+
+def backup_format(shard, name):
+    """None if it has just been replaced."""
+    with contextlib.suppress(FileNotFoundError):
+        return Path(group.lake, f"group-{group.id}/backups/{shard}/{name}").read_bytes()[:4]
+
 
 group = Group([1] * 5, binary=previous(release="0.2.0")).found().with_archive("1s")
 group.enroll("van")
@@ -15,18 +24,12 @@ group.await_archived()
 group.must("archive", "pause")
 first, group.lake = group.lake, copy_live_store(group.lake, f"{group.root}/second-lake")
 group.with_archive("1day")
-group.binary = BINARY
-group.install(BINARY)
-group.await_health()
-is_renewed = lambda: all(group.backups()[it] - seen[it] for it in seen)
-# So that no backup is still due for the restarts.
-for rate in 300, 301:
-    seen = group.backups()
-    group.must("quota", "--reports-per-s", rate)
-    until(is_renewed, 120, "backups")
-seen = group.backups()
-say(group, "upgrade", "--finalise").check_returncode()
-if not until(is_renewed, 120):
+formats = lambda: {
+    shard: {backup_format(shard, it) for it in names} for shard, names in group.backups().items()
+}
+earlier = set().union(*formats().values())
+group.migrate(declares_wiped=False)
+if not until(lambda: all(it - earlier - {None} for it in formats().values()), 120):
     verdict(True, "no backup was renewed")
 old = group.id
 group.must_restore(disks=[])

@@ -1,7 +1,7 @@
 """Release 0.1.0 restores a group in place twice. Today's servers are then all started on snapshots of the first restored history,
 as it was at its very end. They must serve nobody, since the second has acknowledged more.
 
-finalised: its footprints show that, where otherwise its backups must."""
+Its footprints show that. With `backups` those are deleted, and its backups must."""
 
 import shutil
 import sys
@@ -10,7 +10,7 @@ from group import verdict
 from previous_release import restores_in_place
 from restore_rig import Fleet, wait_for
 
-restores_in_place()
+restores_in_place(times=2)
 
 group = Fleet([1] * 5).found().with_archive("1day")
 group.enroll("van")
@@ -33,13 +33,12 @@ for server in group.copied:
     shutil.rmtree(f"{group.root}/copy{server}")
 group.take_snapshots_while_running()
 restore_and_report("second")
-if "finalised" in sys.argv:
-    group.must("upgrade", "--finalise")
-    group.must("revoke", "van")
-else:
-    seen = group.backups()
-    group.must("revoke", "van")
+seen = group.backups()
+group.must("revoke", "van")
+if "backups" in sys.argv:
     wait_for("a backup", lambda: group.backups()[0] - seen[0])
+    group.lose_every_disk()
+    shutil.rmtree(f"{group.lake}/group-{group.id}/footprints")
 
 group.is_snapshot = True
 group.return_to_cold_copy()

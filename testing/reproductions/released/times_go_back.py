@@ -9,7 +9,7 @@ from previous_release import previous
 earlier = previous(release="0.2.0")
 group = Group([1] * 5, binary=earlier)
 group.must("enroll", "van")
-group.found()
+group.found().migrate()
 
 
 def leave(lines):
@@ -25,6 +25,7 @@ leave(noise(10, 500))
 leave(["!crash"])
 group.binary = earlier
 need(group.send("van", [], via=1, patience=90), "the delivery")
+group.binary = BINARY
 need(len(group.must("query", "van").split()) == 12, "each line once")
 shown = group.must("vehicles", "--newest").splitlines()[-1]
 verdict("!crash" not in shown, f"--newest gives {shown[:120]}")

@@ -7,7 +7,7 @@ import sys
 
 import pyarrow.parquet as pq
 
-from group import BINARY, Group, need, verdict
+from group import Group, need, verdict
 from previous_release import previous
 from stores_rig import until
 from versioned_bucket import VersionedBucket
@@ -35,13 +35,8 @@ group.must("revoke", "van")
 if "--control" not in sys.argv:
     group.must("erase", "van", "--yes", "--now", timeout=240)
 
-group.binary = BINARY
-for server in list(group.servers):
-    group.kill(server)
-    group.start(server)
-    group.await_health()
-group.must("upgrade", "--finalise")
-group.must("declare-wiped", "--earlier-stores", "--earlier-disks")
+group.migrate()
+group.await_health()
 
 os.environ["AWS_ACCESS_KEY_ID"] = "operator"
 print(done := group.run("erase", "van", "--yes", "--now", timeout=240))

@@ -3,7 +3,7 @@
 
 With --restore the group is also restored before the van returns. With --control the store loses nothing.
 With --released (bug 1743), release 0.2.0 gives up files of the servers' instead, and today's restores that group.
-With --unfinalised, today's servers give up those files in a group that is still on version 2."""
+With --unfinalised, today's servers give up those files in a group that is still on version 3."""
 
 import glob
 import os
@@ -16,7 +16,9 @@ from sources_rig import CONTROL, Group, say, send_and_miss_the_acks
 
 UNFINALISED = "--unfinalised" in sys.argv
 RELEASED = "--released" in sys.argv or UNFINALISED
-group = Group([1] * 5, binary=previous(release="0.2.0") if RELEASED else BINARY).found()
+group = Group(
+    [1] * 5, binary=previous(release="0.3.0" if UNFINALISED else "0.2.0") if RELEASED else BINARY
+).found()
 group.enroll("van")
 next(send_and_miss_the_acks(group, "van", held := noise(1, 900)))
 if RELEASED:
