@@ -1,6 +1,6 @@
 # Bug 1006: `send --urgent` waited behind a full outbox
 
-Status: fixed in part. Found by a tester of clients.
+Status: a limit beyond 20,000 lines, and otherwise fixed. Found by a tester of clients.
 
 `send` took its lines strictly in order. Once the outbox was full, one ordinary line kept every later urgent one from its own outbox.
 

@@ -1,6 +1,6 @@
 # Bug 1043: a failed checkpoint at an urgent report's ack renumbered the vehicle
 
-Status: fixed in part. Found by a tester of vehicles, by reading.
+Status: fixed, in the end by [a later design](unknown-is-not-gone.md). The rest of this entry is from before that.
 
 The vehicle erased a saved urgent report even if the ordinary outbox had failed to store the new position. After a power cut nothing accounted for the group's position, so it was renumbered, and saved reports twice.
 

@@ -1,6 +1,6 @@
 # Bug 1365: a destroyed report repeated another, if an urgent one waited
 
-Status: fixed, but for one case with two reboots. It was a documented limit.
+Status: fixed, in the end by [a later design](unknown-is-not-gone.md). The rest of this entry is from before that.
 
 No hash can be taken across the hole, so the group's last report could be the urgent one or an ordinary one. Unless the urgent report's stored end said so (bug 840), the vehicle sent both, and one was saved twice.
 

@@ -1,6 +1,6 @@
 # Bug 1577: a vehicle that went back to 0.1.0 lost reports in its outbox
 
-Status: fixed, unless 0.2.0 has had the outbox. Known from reading, and then shown with the real programs.
+Status: fixed, in the end by [a later design](unknown-is-not-gone.md), which raised the outbox's version. The rest of this entry is from before that.
 
 Today's `send` left three unacknowledged reports in its outbox, and 0.1.0's then ran. It said that damage had destroyed one, and exited 1. Given a new line as well, it cost two of the three.
 

@@ -1,6 +1,6 @@
 # Bug 1609: a spell of erased reads that outlasted a reset repeated a finished command
 
-Status: fixed for three slots or more, and shown to have no fix for two. Found by a tester of clients and connectors.
+Status: fixed. By [a later design](unknown-is-not-gone.md), two slots are never staked. The rest of this entry is from before that.
 
 **How it showed.** The inbox's chip began to read as erased as `finish` wrote its second copy, and did so through a reset. The command was handed over again. The tester's fuzzer saw it with four slots too.
 

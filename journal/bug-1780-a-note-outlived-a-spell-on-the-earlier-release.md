@@ -1,6 +1,6 @@
 # Bug 1780: an urgent report's note outlived a spell on 0.2.0, and a report was erased unsaved
 
-Status: fixed, by undoing part of the fix of bug 1365. Found by a tester of that fix.
+Status: fixed. By [a later design](unknown-is-not-gone.md), only an earlier release's note is doubted, and the repeat is told as a renumbering.
 
 Today's library took an urgent report, and noted it as unsent. Release 0.2.0 then sent it, and the ack was lost. A saved record decayed. Back on today's library, the note said that the group's last report must be an ordinary one, so one of those was erased unsaved.
 

@@ -1,6 +1,6 @@
 # Bug 2045: misreads from a boot through one push erased the whole outbox
 
-Status: fixed in part. Found by a tester of clients, who lost 30 reports of 30 with the C library.
+Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports out of the staked sectors. The rest of this entry is from before that.
 
 A chip that misreads throughout `open` looks blank, or like junk. The first checkpoint then erased one sector after another, as each failed to read back.
 

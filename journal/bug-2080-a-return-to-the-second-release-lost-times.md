@@ -1,6 +1,6 @@
 # Bug 2080: a return to 0.2.0 lost the times of waiting reports
 
-Status: fixed for a vehicle that came from 0.2.0. Found by a tester of [bug 1577](bug-1577-the-first-release-drops-dated-reports.md)'s fix, which caused it.
+Status: ended by [a later design](unknown-is-not-gone.md): 0.2.0 now refuses the outbox. The rest of this entry is from before that.
 
 Release 0.2.0 passes over a date that follows its record. So it sent no age and no pointer, and `--newest` gave the last of a backlog, and not the alarm that had overtaken it.
 

@@ -1,6 +1,6 @@
 # Bug 2240: a chip that misread only some bits had its whole outbox erased
 
-Status: fixed, but for the two sectors that [bug 2045](bug-2045-misreads-from-a-boot-erased-the-outbox.md) stakes. Found by a tester of vehicles, who lost 30 reports of 30 with the C library, and was told of none.
+Status: fixed, and [a later design](unknown-is-not-gone.md) keeps reports out of the staked sectors.
 
 One lane of the bus read as zeros from a boot through a push. No record could be read, but three quarters of bug 2045's pattern could, and that passed for proof. Checkpoints then erased one sector after another.
 

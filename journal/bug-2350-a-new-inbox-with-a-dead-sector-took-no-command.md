@@ -1,6 +1,6 @@
 # Bug 2350: a new inbox with one dead sector never took a command
 
-Status: open, since its fix was undone. Found by a tester of vehicles, in the fix of [bug 2243](bug-2243-a-partial-misread-erased-an-inbox.md).
+Status: a limit. Four slots outlast it, and three refuse the command. See [a later design](unknown-is-not-gone.md).
 
 With 12 KiB in sectors of 2 KiB and the first one dead, every boot gave `WRENFIELD_FLASH_FAILED`. The proof that the chip answers used only the first 2 KiB of the one exposed slot.
 

@@ -1,6 +1,6 @@
 # Bug 2351: an alarm with no count was taken for newer than the reports after it
 
-Status: fixed, with a remainder. Found by a tester of vehicles, in the fix of bug 2241.
+Status: fixed for a power cut, by [a later design](unknown-is-not-gone.md): each note says how many urgent reports it counts. Beside an alarm that 0.2.0 stored, the order is unknown, which is a limit.
 
 An alarm waited, ten plain pushes followed, and the tracker rebooted. `--newest` gave the alarm. Either 0.2.0 had stored it, or a power cut had come between the alarm and its note.
 

@@ -1,6 +1,6 @@
 # Bug 2380: a new inbox of three slots is refused if its first is wholly dead
 
-Status: open. Found by a tester of vehicles, beside bug 2350. It is older than bug 2243's fix.
+Status: a limit. Four slots outlast it, and three refuse the command. See [a later design](unknown-is-not-gone.md).
 
 With three sectors of 4 KiB and the first dead, every command gives `WRENFIELD_FLASH_FAILED`. No command is lost or repeated.
 

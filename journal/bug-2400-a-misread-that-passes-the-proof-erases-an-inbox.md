@@ -1,6 +1,6 @@
 # Bug 2400: a misread that passes the proof erases an inbox, and a finished command is repeated
 
-Status: partly fixed. Found by a tester of vehicles, with the C library and real servers.
+Status: fixed by [a later design](unknown-is-not-gone.md). The rest of this entry is from before that.
 
 A command is finished, and its result is not yet sent. For the next boot the inbox's chip misreads, but still erases. It shows no record, so the next save is taken for the first. If the chip then passes the proof that it answers, that save erases every slot, and the command is handed over again.
 

@@ -23,7 +23,7 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[544];
+    uint64_t opaque[560];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
@@ -57,7 +57,7 @@ typedef struct {
     void (*flash_write)(void *context, uint32_t address, const uint8_t *bytes, size_t length);
     void (*flash_erase)(void *context, uint32_t sector_address);
     uint32_t sector_bytes; /* a power of two, from 2,048 */
-    uint32_t sectors;      /* at least 4; all but two hold reports */
+    uint32_t sectors;      /* at least 4, of which two hold no reports; with 5 or more a third is a spare */
     uint32_t write_bytes;  /* the least that can be written: a power of two, up to 32 */
 
     /* For a private key that stays in a secure element; otherwise null. Writes the X25519 (RFC 7748) of that
@@ -91,14 +91,15 @@ enum {
     WRENFIELD_BAD_GEOMETRY = -1,
     WRENFIELD_BAD_LENGTH = -2, /* a report is 1 to WRENFIELD_MAX_REPORT_BYTES */
     WRENFIELD_FULL = -3,       /* push it again once some have been acknowledged */
-    WRENFIELD_FLASH_FAILED = -4, /* no sector took the write; a report so refused may count as lost, or arrive */
+    WRENFIELD_FLASH_FAILED = -4, /* it misreads, or took no write; a report so refused may count as lost, or arrive */
     WRENFIELD_BAD_CREDENTIALS = -5, /* erased or zeroed, or the private key is not the one that was enrolled */
     WRENFIELD_FOREIGN_FLASH = -6,   /* another vehicle, or a later version of this library, wrote it */
     WRENFIELD_NO_COMMAND = -7,      /* there is none to finish */
 };
 
-/* Takes up whatever the flash holds, so the chip must be awake. Both arguments are copied. If it fails, make
- * no other call, though WRENFIELD_FLASH_FAILED may pass if it is called again. */
+/* Takes up whatever the flash holds. Flash that seems blank must first read back a write, which takes a few erasures.
+ * Both arguments are copied. If it fails, make no other call. After WRENFIELD_FLASH_FAILED call it again, since the
+ * chip may not have been awake. */
 wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_credentials *credentials,
                                 const wrenfield_platform *platform);
 
@@ -112,7 +113,7 @@ wrenfield_status wrenfield_push_at(wrenfield_vehicle *vehicle, uint64_t now_ms, 
 
 /* Urgent reports have a range of flash of their own, so that a full backlog cannot keep one out. Only the flash
  * and `context` of this platform are used. Once it has been used, call this straight after every wrenfield_init,
- * or some reports may be saved twice. */
+ * and again if it gives WRENFIELD_FLASH_FAILED, or some reports may be saved twice. */
 wrenfield_status wrenfield_init_urgent(wrenfield_vehicle *vehicle, const wrenfield_platform *flash);
 
 /* As wrenfield_push_at, but the report goes at once, and is saved ahead of any backlog. Several go in order, one in each
@@ -188,7 +189,8 @@ typedef struct {
 } wrenfield_command;
 
 /* Call it after each wrenfield_init. `inbox` must then stay in place. `flash` is copied, and gives a range of flash
- * apart from the outbox's: at least two sectors and 8 KiB, or three and 12 KiB if the chip can erase while it misreads.
+ * apart from the outbox's: at least three sectors and 12 KiB, and better four and 16 KiB. Two and 8 KiB give
+ * WRENFIELD_BAD_GEOMETRY, unless they already hold an inbox's record.
  * Replies to the inbox are up to WRENFIELD_MAX_DATAGRAM_BYTES. */
 wrenfield_status wrenfield_init_inbox(wrenfield_vehicle *vehicle, wrenfield_inbox *inbox, const wrenfield_platform *flash);
 

@@ -22,7 +22,7 @@ enum { TX_FULL = 1, RX_FULL = 2, TX_AND_RX_ON = 3 };
 #define OUTBOX (PSRAM + SECTOR_BYTES)
 #define URGENT_OUTBOX (PSRAM + 64 * SECTOR_BYTES)
 #define INBOX (OUTBOX + SECTORS * SECTOR_BYTES)
-enum { SECTOR_BYTES = 4096, SECTORS = 16, INBOX_SECTORS = 2 };
+enum { SECTOR_BYTES = 4096, SECTORS = 16, INBOX_SECTORS = 4 };
 enum { UNUSED_STACK = 0xa5 };
 
 /* From link.ld. */
@@ -97,7 +97,7 @@ wrenfield_platform board_platform(void) {
 wrenfield_platform board_urgent_flash(void) {
     wrenfield_platform flash = board_platform();
     flash.context = URGENT_OUTBOX;
-    flash.sectors = 4;
+    flash.sectors = 5;
     return flash;
 }
 

@@ -11,7 +11,7 @@ from tracker import ERASE, MOVE, SIZE, U64, L, P, Platform, Tracker
 SECTOR = 4096
 L.wrenfield_finish_command.argtypes = [P, C.c_char_p, SIZE]
 L.wrenfield_next_command.restype = L.wrenfield_inbox_is_idle.restype = C.c_bool
-flash, erased = bytearray(b"\xff" * 2 * SECTOR), []
+flash, erased = bytearray(b"\xff" * 3 * SECTOR), []
 
 
 @MOVE
@@ -55,7 +55,7 @@ group.must("credential", "issue", "sender", "dispatch")
 group.must("enroll", "van")
 group.must("command", "send", "van", "--payload", "unlock")
 van = Tracker(f"{group.dir}/vehicles/van/credentials.json", group.addresses(1)[0])
-platform = Platform(None, van.platform.random, read, write, erase, SECTOR, 2, 8)
+platform = Platform(None, van.platform.random, read, write, erase, SECTOR, 3, 8)
 need(boots_and_gets_a_command(), "no command came")
 need(L.wrenfield_finish_command(van.vehicle, b"done", 4) == 0, "it cannot finish")
 

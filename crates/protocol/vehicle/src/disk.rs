@@ -17,7 +17,8 @@ use std::{
 use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey, VehicleCertificate};
 
 use crate::{
-    Damage, Flash, FlashError, FlashOutbox, Geometry, Outbox, PushError, flash::OVERHEAD_BYTES,
+    Damage, Flash, FlashError, FlashOutbox, Geometry, Outbox, PushError, Reading,
+    flash::OVERHEAD_BYTES,
 };
 
 const FILE: &str = "reports";
@@ -26,7 +27,7 @@ const OLD_HEADER: [u8; 16] = *b"wrenfield outbox";
 const SECTOR_BYTES: u32 = 16 << 10;
 const LONGEST_REPORTS_PER_SECTOR: usize =
     (SECTOR_BYTES as usize - 256) / (MAX_REPORT_BYTES + OVERHEAD_BYTES);
-/// Two hold checkpoints, one at each end is part used, and two may be bad.
+/// Two hold checkpoints, one at each end is part used, one is the spare, and one may be bad.
 const SPARE_SECTORS: usize = 6;
 /// The file is addressed with 32 bits.
 const MAX_SECTORS: usize = (u32::MAX / SECTOR_BYTES) as usize;
@@ -144,10 +145,6 @@ impl Outbox for DiskOutbox {
         self.push_dated(report, 0)
     }
 
-    fn on_made_urgent(&mut self) {
-        self.outbox.on_made_urgent();
-    }
-
     fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<io::Error>> {
         PushError::check(report, self.len(), self.capacity)?;
         self.change(|outbox| match outbox.push_dated(report, made) {
@@ -181,12 +178,20 @@ impl Outbox for DiskOutbox {
         self.outbox.with_dated_report(index, read)
     }
 
+    fn examine<R>(&mut self, index: usize, read: impl Fn(&[u8]) -> R) -> io::Result<Reading<R>> {
+        self.change(|outbox| outbox.examine(index, read))
+    }
+
     fn last_dated(&self, latest: u32) -> Option<(usize, u32)> {
         self.outbox.last_dated(latest)
     }
 
     fn discard_holes(&mut self) -> io::Result<usize> {
         self.change(Outbox::discard_holes)
+    }
+
+    fn released(&self) -> Option<u64> {
+        self.outbox.released()
     }
 
     fn countable(&self) -> usize {
@@ -293,6 +298,10 @@ impl Flash for FileFlash {
 
     fn erase(&mut self, address: u32) {
         self.write(address, &[0xff; SECTOR_BYTES as usize]);
+    }
+
+    fn can_misread(&self) -> bool {
+        false
     }
 
     fn sync(&mut self) -> bool {

@@ -76,7 +76,7 @@ pub use inbox::{FileStore, MemoryStore};
 pub use inbox::{FinishError, FlashStore, Inbox, InboxRecord, InboxStore, Received};
 #[cfg(feature = "std")]
 pub use memory::MemoryOutbox;
-pub use outbox::{Outbox, PushError};
+pub use outbox::{Outbox, PushError, Reading};
 pub use vehicle::Vehicle;
 pub use wire::{
     BadCredentials, BadExtras, BusyReason, Command, CommandId, Credentials, Extra, Extras,

@@ -18,10 +18,6 @@ pub trait Outbox {
         self.push(report)
     }
 
-    /// Says that it is for urgent reports, so that release 0.1.0 will never open it.
-    #[doc(hidden)]
-    fn on_made_urgent(&mut self) {}
-
     /// Runs `pushes`, whose reports need be durable only once this returns. Storage that is slow to sync does so once.
     fn together<T>(&mut self, pushes: impl FnOnce(&mut Self) -> T) -> Result<T, Self::Error> {
         Ok(pushes(self))
@@ -35,13 +31,23 @@ pub trait Outbox {
         self.len() == 0
     }
 
-    /// Shows `read` the report that is `index` places from the front. `None` is a *hole*: storage has
-    /// lost the report, but it keeps its place, since the group may have it.
+    /// Shows `read` the report that is `index` places from the front. `None` says only that it cannot be read just now,
+    /// so nothing may be concluded from it without [`Outbox::examine`].
     fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R>;
 
     /// The same, with the report's time, or 0.
     fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
         self.with_report(index, |report| read(report, 0))
+    }
+
+    /// Reads a report, or proves that it is lost. An error means that it is *unknown*: storage does not answer.
+    /// Storage that can misread for a while must have its own.
+    fn examine<R>(
+        &mut self,
+        index: usize,
+        read: impl Fn(&[u8]) -> R,
+    ) -> Result<Reading<R>, Self::Error> {
+        Ok(self.with_report(index, read).into())
     }
 
     /// The index and the time of the last report that has a time, and none later than `latest`.
@@ -55,6 +61,12 @@ pub trait Outbox {
     /// be durable before this returns.
     fn discard_holes(&mut self) -> Result<usize, Self::Error> {
         Ok(0)
+    }
+
+    /// How many reports have left it in its whole life, if it keeps count. With that, an urgent outbox can store
+    /// the position while this one takes no write.
+    fn released(&self) -> Option<u64> {
+        None
     }
 
     /// How many reports, from the front, the group may be taken to have by their count alone. Those after them
@@ -84,6 +96,21 @@ pub trait Outbox {
 
     /// Keeps the group's newest handshake key, so that a reboot does not return to a stolen one.
     fn save_handshake_key(&mut self, key: SignedHandshakeKey) -> Result<(), Self::Error>;
+}
+
+/// What [`Outbox::examine`] is sure of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reading<T> {
+    /// What was made of the report.
+    Found(T),
+    /// A *hole*: storage answers, and no longer has the report. It keeps its place, since the group may have it.
+    Lost,
+}
+
+impl<T> From<Option<T>> for Reading<T> {
+    fn from(found: Option<T>) -> Self {
+        found.map_or(Self::Lost, Self::Found)
+    }
 }
 
 /// Why a report was not taken. The caller still has it, and the outbox is as it was, except that a failure

@@ -1,5 +1,4 @@
-//! What the reports do not say, mirrored in two sectors. One is erased only while the other is as new,
-//! unless there is no other and the reports could otherwise never leave.
+//! What the reports do not say, mirrored in two sectors. One is erased only when the other has just been read, and is as new.
 
 use wire::{Position, SessionId, SignedHandshakeKey};
 
@@ -8,7 +7,12 @@ use super::{
     record::{Kind, Place, Records, Span, Tail, Written},
 };
 
-const VERSION: u8 = 6;
+/// Earlier releases refuse flash that has such a checkpoint, so none of them can misread it, or send behind its back.
+const VERSION: u8 = 7;
+/// Releases 0.1.0 to 0.3.0 wrote the same fields under this.
+const EARLIER_VERSION: u8 = 6;
+/// With no spare sector, a mirror moves on while it has room for this many more, which it needs if the other's sector dies.
+const RESERVE: u32 = 3;
 pub const NO_DOUBT: u64 = u64::MAX;
 pub const POSITION_BYTES: usize = 8 + 16;
 /// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | renumberings 4 | has a position 1 | position | has a key 1 | key`
@@ -33,6 +37,8 @@ pub struct Checkpoint {
 pub struct Checkpoints {
     /// The front in the latest. Reports from there on are what a reboot would look for.
     pub durable_front: Option<u64>,
+    /// Whether the latest is of this release.
+    pub are_current: bool,
     /// The highest that has been tried, since a write that seemed to fail may yet be read.
     serial: u64,
     /// The older comes first.
@@ -63,6 +69,7 @@ impl Checkpoints {
                 let checkpoint = Checkpoint::decode(body).ok_or(FlashError::UnknownFormat)?;
                 if latest.is_none_or(|(serial, _)| serial < record.serial) {
                     latest = Some((record.serial, checkpoint));
+                    loaded.are_current = body[0] == VERSION;
                 }
                 mirror = Some((record.serial, record.end));
             }
@@ -93,23 +100,36 @@ impl Checkpoints {
             .any(|mirror| mirror.end.sector == sector)
     }
 
-    /// One copy is enough to succeed. The ring's sectors `in_use` are left alone, whatever they seem to hold.
+    /// One copy is enough to succeed. The sectors `in_use` are left alone, whatever they seem to hold, and at first all
+    /// that the `ring` is in.
     pub fn save(
         &mut self,
         checkpoint: &Checkpoint,
         in_use: Option<Span>,
+        ring: Span,
         records: &mut Records<impl Flash>,
     ) -> Result<(), FlashError> {
-        // As a last resort, a mirror takes a sector whose reports only this checkpoint releases. If the power
-        // then fails they are holes, which the next ack releases again.
-        for front in [self.durable_front.unwrap_or(0), checkpoint.front] {
+        // As a last resort, a mirror takes a sector whose reports only this checkpoint releases. If the write then fails
+        // they are holes, which the next ack releases again. The sectors `in_use` show how many.
+        let durable = self.durable_front.unwrap_or(0);
+        let passes = [(durable, Some(ring)), (checkpoint.front, in_use)];
+        for (front, in_use) in passes {
             self.serial += 1;
+            // A power cut must not leave a mirror part erased and yet the latest, nor the only copy in a stake.
+            let rank = |it: Option<Mirror>| {
+                it.map(|it| (!it.is_erased_after, records.is_stake(it.end.sector)))
+            };
+            if self.serial_of(0) == self.serial_of(1)
+                && rank(self.mirrors[0]) > rank(self.mirrors[1])
+            {
+                self.mirrors.swap(0, 1);
+            }
             for index in 0..2 {
                 self.write_mirror(index, checkpoint, front, in_use, records);
             }
             self.put_older_first();
             if self.serial_of(1) == Some(self.serial) {
-                self.durable_front = Some(checkpoint.front);
+                (self.durable_front, self.are_current) = (Some(checkpoint.front), true);
                 return Ok(());
             }
         }
@@ -130,23 +150,34 @@ impl Checkpoints {
         }
     }
 
-    /// Saves over the only mirror. A power cut meanwhile leaves no checkpoint, and so some reports may be sent twice.
-    pub fn overwrite_only_mirror<F: Flash>(
+    /// Moves the mirror in `sector` to the first, which reports may not have. Says whether it did.
+    pub fn vacate(
         &mut self,
+        sector: u32,
         checkpoint: &Checkpoint,
         in_use: Option<Span>,
-        records: &mut Records<F>,
-    ) -> Result<(), FlashError> {
-        let is_readable =
-            |it: &Mirror, records: &Records<F>| records.in_sector(it.end.sector).next().is_some();
-        // While the chip does not answer, it is not room that is lacking.
-        let only = self.mirrors[1].take_if(|it| is_readable(it, records));
-        let only = only.ok_or(FlashError::NotWritten)?;
+        records: &mut Records<impl Flash>,
+    ) -> bool {
+        let is_staked = |it: &Mirror| records.is_stake(it.end.sector);
+        if !records.is_stake(0)
+            || self.mirrors.iter().flatten().any(is_staked)
+            || !self.is_free(0, checkpoint.front, in_use, records)
+        {
+            return false;
+        }
+        self.serial += 1;
+        let written = (records.erase(0)).and_then(|it| self.write(it, checkpoint, records));
+        let mut mirrors = self.mirrors.iter_mut().flatten();
+        if let (Some(written), Some(it)) = (written, mirrors.find(|it| it.end.sector == sector)) {
+            *it = written;
+        }
         self.put_older_first();
-        self.save(checkpoint, in_use, records).inspect_err(|_| {
-            self.mirrors[0] = Some(only).filter(|it| is_readable(it, records));
-            self.put_older_first();
-        })
+        written.is_some()
+    }
+
+    /// Whether a checkpoint can be read at this moment, so that the chip is answering.
+    pub fn can_be_read(&self, records: &Records<impl Flash>) -> bool {
+        (self.mirrors.iter().flatten()).any(|it| it.can_be_read(records))
     }
 
     fn write_mirror<F: Flash>(
@@ -157,48 +188,77 @@ impl Checkpoints {
         in_use: Option<Span>,
         records: &mut Records<F>,
     ) {
-        let (serial, body) = (self.serial, &checkpoint.encode());
-        let write = |place, records: &mut Records<F>| match records.write(
-            place,
-            Kind::Checkpoint,
-            serial,
-            body,
-            None,
-        ) {
-            Written::Well(end) => Some(Mirror {
-                serial,
-                end,
-                is_erased_after: true,
-            }),
-            Written::Barely | Written::Badly => None,
-        };
+        let other = self.mirrors[1 - index];
+        let reserve = RESERVE * u32::from(records.spare().is_none() && other.is_some());
         if let Some(mirror) = self.mirrors[index].as_mut()
             && core::mem::take(&mut mirror.is_erased_after)
-            && records.has_room(mirror.end, body.len(), None)
-            && let Some(written) = write(mirror.end, records)
+            && let end = mirror.end
+            && let last = (0..reserve).fold(end, |it, _| records.end(it, BYTES))
+            && records.has_room(last, BYTES)
+            && let Some(written) = self.write(end, checkpoint, records)
         {
-            *mirror = written;
+            self.mirrors[index] = Some(written);
             return;
         }
         // It moves on through the free sectors, so that it wears none more than the rest.
         let own = self.mirrors[index].map(|mirror| mirror.end.sector);
-        for sector in records.sectors_after(own.unwrap_or(records.geometry.sectors - 1)) {
-            if Some(sector) == own && self.serial_of(1 - index) >= self.serial_of(index) {
+        let spare = records.spare();
+        let is_last_resort = |it| {
+            Some(it) == spare
+                || it == 0 && spare.is_some() && other.map(|it| it.end.sector) == spare
+        };
+        let ring = || records.sectors_after(own.unwrap_or(records.geometry.sectors - 1));
+        let (first, last) = (ring(), ring());
+        let first = first.filter(|it| !is_last_resort(*it));
+        for sector in first.chain(last.filter(|it| is_last_resort(*it))) {
+            let is_own = Some(sector) == own;
+            if is_own
+                && self.serial_of(1 - index) >= self.serial_of(index)
+                && other.is_some_and(|it| it.can_be_read(records))
+            {
                 self.mirrors[index] = None;
             }
             if !self.are_in(sector)
-                && !records.has_reports_from(front, sector)
-                && (Some(sector) == own
-                    || in_use.is_none_or(|span| {
-                        !span.contains(sector) || records.was_passed_over(sector, span)
-                    }))
-                && let Some(written) = records
-                    .erase(sector)
-                    .and_then(|start| write(start, records))
+                && self.is_free(sector, front, in_use.filter(|_| !is_own), records)
+                && let Some(start) = records.erase(sector)
+                && let Some(written) = self.write(start, checkpoint, records)
             {
                 self.mirrors[index] = Some(written);
                 return;
             }
+        }
+    }
+
+    /// Whether the sector has no report from `front` on. Among those `in_use`, it is not enough that it shows none.
+    fn is_free(
+        &self,
+        sector: u32,
+        front: u64,
+        in_use: Option<Span>,
+        records: &Records<impl Flash>,
+    ) -> bool {
+        let shows_none = || !records.has_reports_from(front, sector);
+        // Only earlier releases put reports in a stake.
+        let is_proven = |span| {
+            records.is_stake(sector) && self.can_be_read(records) && shows_none()
+                || records.was_passed_over(sector, span)
+        };
+        shows_none() && in_use.is_none_or(|it| !it.contains(sector) || is_proven(it))
+    }
+
+    fn write(
+        &self,
+        place: Place,
+        checkpoint: &Checkpoint,
+        records: &mut Records<impl Flash>,
+    ) -> Option<Mirror> {
+        match records.write(place, Kind::Checkpoint, self.serial, &checkpoint.encode()) {
+            Written::Well(end) => Some(Mirror {
+                serial: self.serial,
+                end,
+                is_erased_after: true,
+            }),
+            Written::Barely | Written::Badly => None,
         }
     }
 
@@ -210,6 +270,14 @@ impl Checkpoints {
         if self.serial_of(0) > self.serial_of(1) {
             self.mirrors.swap(0, 1);
         }
+    }
+}
+
+impl Mirror {
+    #[inline(never)] // Its buffer must not stay on the stack of its callers.
+    fn can_be_read(&self, records: &Records<impl Flash>) -> bool {
+        let mut all = records.in_sector(self.end.sector);
+        all.any(|it| it.serial == self.serial && records.body(&it, &mut [0; _]).is_some())
     }
 }
 
@@ -243,7 +311,10 @@ impl Checkpoint {
             bytes.split_off(..N)?.try_into().ok()
         }
 
-        let bytes = &mut bytes.strip_prefix(&[VERSION])?;
+        let [VERSION | EARLIER_VERSION, bytes @ ..] = bytes else {
+            return None;
+        };
+        let bytes = &mut &*bytes;
         let (session, enrolment) = (SessionId(u64::from_le_bytes(take(bytes)?)), take(bytes)?);
         let (front, doubtful_from) = (
             u64::from_le_bytes(take(bytes)?),

@@ -1,7 +1,8 @@
 //! An outbox on raw NOR flash. It needs no heap, and survives a power cut at any byte and flash that ages.
 //!
 //! Each report is a record with a *serial*, which counts the reports ever pushed. A checkpoint says which
-//! serial is at the front. Reports fill the sectors as a ring, passing over those that hold checkpoints or fail.
+//! serial is at the front. Reports fill the sectors as a ring, passing over the [`stakes`], and those that
+//! hold checkpoints or fail.
 //!
 //! A chip that does not answer reads as erased, so nothing is given up because one look failed to find it.
 //! The sectors from the front to the head are never erased, whatever they seem to hold, unless a later one
@@ -21,17 +22,18 @@ pub(crate) mod checksum;
 pub(crate) mod reading;
 mod record;
 mod scan;
+mod stakes;
 
 use core::cell::Cell;
 
 use checkpoint::{Checkpoint, Checkpoints, NO_DOUBT};
 #[cfg(feature = "std")]
 pub(crate) use record::OVERHEAD_BYTES;
-use record::{Kind, Place, Record, Records, Span, TIME_BYTES, Written};
+use record::{DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Written};
 use scan::Scan;
-use wire::{MAX_REPORT_BYTES, Position, SessionId, SignedHandshakeKey, VehicleCertificate};
+use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
-use crate::{Outbox, PushError};
+use crate::{Outbox, PushError, Reading};
 
 /// A range of flash that the outbox has to itself, addressed from 0.
 pub trait Flash {
@@ -47,6 +49,11 @@ pub trait Flash {
 
     /// Sets the sector at `address` to 0xff.
     fn erase(&mut self, address: u32);
+
+    /// Whether a read can give the wrong bytes for a while, with no other sign. A file's gives an error.
+    fn can_misread(&self) -> bool {
+        true
+    }
 
     /// For storage behind a cache: says whether all that has been written is now durable.
     fn sync(&mut self) -> bool {
@@ -64,7 +71,7 @@ pub trait Flash {
 pub struct Geometry {
     /// What one erasure clears: a power of two, from 2,048.
     pub sector_bytes: u32,
-    /// At least 4. All but two hold reports.
+    /// At least 4, of which two hold no reports. With 5 or more, a third is a spare.
     pub sectors: u32,
     /// The least that can be written: a power of two, up to 32.
     pub write_bytes: u32,
@@ -85,13 +92,15 @@ impl Geometry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FlashError {
     /// The flash's [`Geometry`] breaks one of its limits.
-    #[error("the outbox needs 4 or more sectors of 2 KiB or more, and writes of 32 bytes or fewer")]
+    #[error(
+        "sectors must have 2 KiB or more and writes 32 bytes or fewer; an outbox needs 4 sectors, and a new inbox 3 and 12 KiB"
+    )]
     Geometry,
     /// No sector would keep a record.
     #[error("the flash did not keep what was written to it; it may be worn out")]
     NotWritten,
-    /// Repeated scans did not agree, so none was believed.
-    #[error("the flash reads differently from one moment to the next; open it again")]
+    /// It misreads, so what it holds is unknown, and nothing was done.
+    #[error("the flash reads differently from one moment to the next, or not at all; try again")]
     Unsteady,
     /// It holds another vehicle's reports.
     #[error("it belongs to session {0}; use that vehicle's credentials, or erase it")]
@@ -123,52 +132,53 @@ pub struct FlashOutbox<F> {
     state: Checkpoint,
     /// The next report's serial.
     back: u64,
+    /// Any push from this serial on has failed, so it has no claim to a sector.
+    failed_from: u64,
     /// Just past the newest record, and whether the next may go there.
     head: Place,
     is_head_erased: bool,
     /// Nothing has been pushed since it was opened, so `back` is still what the scan made of the flash.
     is_back_a_guess: bool,
-    /// It showed no checkpoint, and has yet to prove that it was not misreading.
-    may_be_misread: bool,
     /// The ring has no report that is held before this.
     front_hint: Place,
     /// Where the last report to be read was, since the next is usually just after it.
     cursor: Cell<(u64, Place)>,
-    /// No one form of dated report suits both earlier releases. Firmware falls back to what ran before it, so flash that has
-    /// release 0.2.0's [form](Kind::ReportWithTime) keeps to that.
-    puts_times_first: bool,
 }
 
 impl<F: Flash> FlashOutbox<F> {
-    /// Writes nothing. Flash that is blank, or holds junk, is an empty outbox.
+    /// Flash that is blank, or holds junk, is an empty outbox once it has proved that it is not misreading.
+    /// Nothing is written to any other.
     pub fn open(flash: F, owner: &VehicleCertificate) -> Result<Self, FlashError> {
         if flash.geometry().usable_bytes().is_none() || flash.geometry().sectors < 4 {
             return Err(FlashError::Geometry);
         }
-        let records = Records::new(flash);
-        let Scan {
-            checkpoints,
-            state,
-            back,
-            head,
-            is_head_erased,
-            front_hint,
-            puts_times_first,
-        } = reading::agreed(|| Scan::of(&records, owner))??;
-        let cursor = Cell::new((state.front, front_hint));
-        Ok(Self {
+        let mut records = Records::new(flash);
+        let look = |records: &Records<F>| reading::agreed(|| Scan::of(records, owner))?;
+        let mut scan = look(&records)?;
+        // It looks twice, with a proof between that the chip answers, so no one spell of misreads spoils both looks.
+        if scan.checkpoints.durable_front.is_none() && records.flash.can_misread() {
+            if !records.shows_flawless_reports() {
+                records.prove_that_it_answers(&scan)?;
+            }
+            scan = look(&records)?;
+        }
+        let mut outbox = Self {
             records,
-            checkpoints,
-            state,
-            back,
-            head,
-            is_head_erased,
+            checkpoints: scan.checkpoints,
+            state: scan.state,
+            back: scan.back,
+            failed_from: scan.back,
+            head: scan.head,
+            is_head_erased: scan.is_head_erased,
             is_back_a_guess: true,
-            may_be_misread: checkpoints.durable_front.is_none(),
-            front_hint,
-            cursor,
-            puts_times_first,
-        })
+            front_hint: scan.front_hint,
+            cursor: Cell::new((scan.state.front, scan.front_hint)),
+        };
+        if outbox.checkpoints.durable_front.is_none() && outbox.records.flash.can_misread() {
+            // This only spares the next boot the proof.
+            let _ = outbox.save(outbox.state);
+        }
+        Ok(outbox)
     }
 
     /// What failing storage has cost it so far.
@@ -220,22 +230,16 @@ impl<F: Flash> FlashOutbox<F> {
     }
 
     /// Writes a report or a mark with the serial `back`, in as many sectors as it takes.
-    fn append(
-        &mut self,
-        kind: Kind,
-        body: &[u8],
-        made: Option<u32>,
-    ) -> Result<(), PushError<FlashError>> {
+    fn append(&mut self, kind: Kind, body: &[u8]) -> Result<(), PushError<FlashError>> {
         let (mut is_readable, mut was_tried) = (false, false);
         let mut error = FlashError::NotWritten.into();
         for _ in 0..self.records.geometry.sectors {
-            let has_room =
-                self.is_head_erased && self.records.has_room(self.head, body.len(), made);
+            let has_room = self.is_head_erased && self.records.has_room(self.head, body.len());
             if !has_room && let Err(refusal) = self.start_sector() {
                 error = refusal;
                 break;
             }
-            let written = self.records.write(self.head, kind, self.back, body, made);
+            let written = self.records.write(self.head, kind, self.back, body);
             is_readable |= !matches!(written, Written::Badly);
             was_tried = true;
             if let Written::Well(end) = written {
@@ -246,6 +250,9 @@ impl<F: Flash> FlashOutbox<F> {
         }
         // What was written badly may yet be read one day, so no other report may have its serial.
         self.back += u64::from(was_tried && kind != Kind::Mark);
+        if is_readable && kind != Kind::Mark {
+            self.failed_from = self.back;
+        }
         match (is_readable, was_tried) {
             (true, _) => Ok(()),
             (false, true) => Err(FlashError::NotWritten.into()),
@@ -265,10 +272,16 @@ impl<F: Flash> FlashOutbox<F> {
         let came_from = self.head.sector.to_le_bytes();
         let (mut full, mut failed) = (0, 0);
         for sector in self.records.sectors_after(self.head.sector) {
-            if self.checkpoints.are_in(sector) {
+            let is_in_use = !self.is_empty() && self.in_use().contains(sector);
+            // An empty outbox leaves the mirrors be, which spares the first sector, unless it has few others.
+            let may_move = !is_in_use && (!self.is_empty() || self.records.geometry.sectors < 7);
+            let (mirrors, records) = (&mut self.checkpoints, &mut self.records);
+            if records.is_stake(sector)
+                || mirrors.are_in(sector)
+                    && !(may_move && mirrors.vacate(sector, &self.state, in_use, records))
+            {
                 continue;
             }
-            let is_in_use = !self.is_empty() && self.in_use().contains(sector);
             if is_in_use || self.records.has_reports_from(self.state.front, sector) {
                 full += 1;
                 continue;
@@ -277,11 +290,12 @@ impl<F: Flash> FlashOutbox<F> {
             if let Some(start) = self.records.erase(sector)
                 && let Written::Well(end) =
                     self.records
-                        .write(start, Kind::Start, self.back, &came_from, None)
+                        .write(start, Kind::Start, self.back, &came_from)
             {
                 (self.head, self.is_head_erased) = (end, true);
-                if self.is_empty() {
-                    self.find_front();
+                if self.failed_from <= self.state.front {
+                    self.front_hint = self.head;
+                    self.cursor.set((self.state.front, self.head));
                 }
                 return Ok(());
             }
@@ -295,68 +309,21 @@ impl<F: Flash> FlashOutbox<F> {
     }
 
     fn save(&mut self, state: Checkpoint) -> Result<(), FlashError> {
-        self.rule_out_misreads()?;
+        let (in_use, ring) = (self.kept_from_mirrors(&state), self.in_use());
         self.checkpoints
-            .save(&state, self.kept_from_mirrors(&state), &mut self.records)
+            .save(&state, in_use, ring, &mut self.records)
             .map(|()| self.state = state)
     }
 
-    /// Call it before any write. It looks twice, with a proof between that the chip answers, so no one spell spoils both looks.
-    fn rule_out_misreads(&mut self) -> Result<(), FlashError> {
-        if self.may_be_misread {
-            self.look_again()?;
-            if self.back == 0 || !self.records.shows_flawless_reports() {
-                self.check_that_it_answers()?;
-            }
-            self.look_again()?;
-            self.may_be_misread = false;
-        }
-        Ok(())
-    }
-
-    /// Flash that seemed blank may only have been slow to wake.
-    fn look_again(&self) -> Result<(), FlashError> {
-        let has_reports = |sector| self.records.has_reports_from(0, sector);
-        let was_misread = Checkpoints::load(&self.records)?.1.is_some()
-            || self.back == 0 && (0..self.records.geometry.sectors).any(has_reports);
-        (!was_misread).then_some(()).ok_or(FlashError::Unsteady)
-    }
-
-    /// A chip that has shown no record may be misreading them all, and yet erase. Only a write tells that from junk, so
-    /// some sector must be staked. The second is for when the first is dead, and is far from it since mirrors move together.
-    fn check_that_it_answers(&mut self) -> Result<(), FlashError> {
-        let sectors = self.records.geometry.sectors;
-        self.is_head_erased = false;
-        // Without a position the front is only a guess, so no report is known to be released.
-        let released = self.state.position.map_or(0, |_| self.state.front);
-        let answers = [0..sectors / 2, sectors / 2..sectors]
-            .into_iter()
-            .any(|mut half| {
-                let shows_none_from =
-                    |serial, it: &u32| !self.records.has_reports_from(serial, *it);
-                // The head's sector may have the only mark.
-                let is_spent = |it: &u32| *it != self.head.sector && shows_none_from(released, it);
-                let staked = half.clone().find(|it| shows_none_from(0, it));
-                let staked = staked.or_else(|| half.find(is_spent));
-                staked.is_some_and(|it| self.records.answers_in(it))
-            });
-        answers.then_some(()).ok_or(FlashError::NotWritten)
-    }
-
-    /// For a checkpoint without which no report can leave, so that no room will ever be freed for it.
+    /// For a checkpoint without which no report can leave. The second try outlasts a spell of misreads that ended during the first.
     fn save_to_deliver(&mut self, state: Checkpoint) -> Result<(), FlashError> {
-        // The second try outlasts a spell of misreads that ended during the first.
-        match self.save(state).or_else(|_| self.save(state)) {
-            Err(FlashError::NotWritten) => self
-                .checkpoints
-                .overwrite_only_mirror(&state, self.kept_from_mirrors(&state), &mut self.records)
-                .map(|()| self.state = state),
-            done => done,
-        }
+        self.save(state).or_else(|_| self.save(state))
     }
 
     fn kept_from_mirrors(&self, state: &Checkpoint) -> Option<Span> {
-        (self.is_head_erased || self.back > state.front).then(|| self.in_use())
+        // Until a checkpoint has the front, only the head's sector says how far that has got.
+        let is_ahead = (self.checkpoints.durable_front).is_some_and(|it| it < state.front);
+        (self.is_head_erased || self.back > state.front || is_ahead).then(|| self.in_use())
     }
 
     /// Damage may have hidden the newest reports altogether, and the next would then take the serials of some
@@ -404,21 +371,19 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
 
     fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<FlashError>> {
         PushError::check(report, self.len(), usize::MAX)?;
-        self.rule_out_misreads()?;
         if self.is_back_a_guess {
             self.doubt_what_follows()?;
         }
-        if made == 0 || !self.puts_times_first {
-            return self.append(Kind::Report, report, (made > 0).then_some(made));
+        if !self.checkpoints.are_current {
+            self.save(self.state)?;
         }
-        let body = &mut [0; TIME_BYTES + MAX_REPORT_BYTES][..TIME_BYTES + report.len()];
-        body[..TIME_BYTES].copy_from_slice(&made.to_le_bytes());
-        body[TIME_BYTES..].copy_from_slice(report);
-        self.append(Kind::ReportWithTime, body, None)
-    }
-
-    fn on_made_urgent(&mut self) {
-        self.puts_times_first = true;
+        if made == 0 {
+            return self.append(Kind::Report, report);
+        }
+        let body = &mut [0; MAX_BODY_BYTES][..DATE_BYTES + report.len()];
+        body[..DATE_BYTES].copy_from_slice(&made.to_le_bytes());
+        body[DATE_BYTES..].copy_from_slice(report);
+        self.append(Kind::DatedReport, body)
     }
 
     fn len(&self) -> usize {
@@ -441,6 +406,22 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         None
     }
 
+    /// It looks twice, with a checkpoint read between, so no one spell of misreads can spoil both looks.
+    fn examine<R>(
+        &mut self,
+        index: usize,
+        read: impl Fn(&[u8]) -> R,
+    ) -> Result<Reading<R>, FlashError> {
+        if let Some(found) = self.with_report(index, &read) {
+            return Ok(Reading::Found(found));
+        }
+        // The checkpoints may be damaged too, and some chips wake only at a write.
+        if !self.checkpoints.can_be_read(&self.records) {
+            self.save(self.state).map_err(|_| FlashError::Unsteady)?;
+        }
+        Ok(self.with_report(index, read).into())
+    }
+
     /// It takes one pass, since to ask for each report would search the whole flash for each hole.
     #[inline(never)] // As for `with_dated_report`.
     fn last_dated(&self, latest: u32) -> Option<(usize, u32)> {
@@ -448,7 +429,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         let sectors = (0..self.records.geometry.sectors).filter(|it| self.in_use().contains(*it));
         let mut last = None;
         for record in sectors.flat_map(|it| self.records.in_sector(it)) {
-            if record.is_dated()
+            if record.has_date
                 && held.contains(&record.serial)
                 && let Some((_, made)) = self.records.report(&record, buffer)
                 && (1..=latest).contains(&made)
@@ -479,6 +460,10 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
             self.find_front();
         }
         Ok(count as usize)
+    }
+
+    fn released(&self) -> Option<u64> {
+        Some(self.state.front)
     }
 
     fn countable(&self) -> usize {
@@ -514,7 +499,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         }
         if self.is_empty() {
             // The mark spares a round trip after a reboot. Nothing else depends on it.
-            let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position), None);
+            let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position));
         }
         self.find_front();
         Ok(())

@@ -6,18 +6,9 @@ use super::{Flash, FlashError, checksum};
 pub const READS: usize = 3;
 /// Enough for one spell of misreads: a sound scan, three that it spoils each in its own way, and two that agree.
 const MAX_SCANS: usize = 6;
-/// As long as any read of a checkpoint or of an inbox. Eight fill the least sector.
+/// About as long as a checkpoint. Eight fill the least sector.
 const PATTERN_BYTES: usize = 256;
 const PATTERNS: u32 = 8;
-
-/// What [`answers`] writes. No proof in one place can tell a bad bit line from a misread of one bit in every page.
-#[derive(Clone, Copy)]
-pub enum Patterns {
-    /// Most of their bits are alike, so many such faults spoil them all.
-    Alike,
-    /// Every other is the complement of the last, so one passes any such fault.
-    Opposite,
-}
 
 /// Has `read` fill `bytes`, which end in a checksum of `N`. Says whether a bit was wrong, or gives `None` for worse.
 pub fn checked<const N: usize>(
@@ -57,13 +48,11 @@ pub fn fill_with_pattern(bytes: &mut [u8], seed: u8) {
 /// Worn cells spoil only their own places, and always alike. A fault of the bus spoils every place, or each read in its own
 /// way. So one of several patterns must read back exactly, and all must read the same twice.
 #[inline(never)] // Its buffers must not stay on the stack of its callers.
-pub fn answers(flash: &mut impl Flash, address: u32, patterns: Patterns) -> bool {
+pub fn answers(flash: &mut impl Flash, address: u32) -> bool {
     let pattern = |nth: u32| {
         let mut bytes = [0; PATTERN_BYTES];
-        let (seed, flipped) = match patterns {
-            Patterns::Alike => (nth, 0),
-            Patterns::Opposite => (41 + 37 * (nth / 2), [0, 0xff][nth as usize % 2]),
-        };
+        // Every other is the complement of the last, so that one passes a bad bit line.
+        let (seed, flipped) = (41 + 37 * (nth / 2), [0, 0xff][nth as usize % 2]);
         fill_with_pattern(&mut bytes, seed as u8);
         (bytes.iter_mut()).for_each(|it| *it ^= flipped);
         bytes

@@ -1,12 +1,10 @@
 //! Records on flash that may be misread, decay, or not take what is written.
 //!
 //! ```text
-//! kind 1 | length 2 | serial 5 | checksum 4 | body | checksum 8 | date | padding to a whole unit of writing
-//! date, which only a report may have:  f0 | time 4 | checksum 3
+//! kind 1 | length 2 | serial 5 | checksum 4 | body | checksum 8 | padding to a whole unit of writing
 //! ```
 //!
-//! Every checksum covers the record's address. No record is needed in order to find another.
-//! So earlier releases pass over a date as they would over damage, and still read its report.
+//! Both checksums cover the record's address. No record is needed in order to find another.
 
 use core::{cell::Cell, iter};
 
@@ -26,15 +24,11 @@ const ERASED: u8 = 0xff;
 /// How much is read at a time where there is no record to go by.
 const PIECE_BYTES: usize = 128;
 
-pub const TIME_BYTES: usize = 4;
-/// Four bits or more from every kind, and from erased flash, so that neither is taken for a date.
-const DATE_TAG: u8 = 0xf0;
-const DATE_CHECKSUM_BYTES: usize = 3;
-/// Less than a header, or earlier releases would take a sector's last date for a [destroyed](Tail::Destroyed) report.
-const DATE_BYTES: usize = 1 + TIME_BYTES + DATE_CHECKSUM_BYTES;
-const MAX_RECORD_BYTES: usize = OVERHEAD_BYTES + MAX_REPORT_BYTES + DATE_BYTES;
+pub const DATE_BYTES: usize = 4;
+pub const MAX_BODY_BYTES: usize = DATE_BYTES + MAX_REPORT_BYTES;
 
-pub type Buffer = [u8; MAX_RECORD_BYTES.next_multiple_of(MAX_WRITE_BYTES as usize)];
+pub type Buffer =
+    [u8; (MAX_BODY_BYTES + OVERHEAD_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -45,9 +39,8 @@ pub enum Kind {
     /// Its body is the number of the sector that the ring came from.
     Start,
     Checkpoint,
-    /// Its body is a time and then a report, and it is read as a [`Kind::Report`]. Release 0.2.0 finds no other time, and
-    /// release 0.1.0 takes this for damage.
-    ReportWithTime,
+    /// Its body is a time and then a report. It is read as a [`Kind::Report`] that [has a date](Record::has_date).
+    DatedReport,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -73,19 +66,11 @@ impl Span {
 #[derive(Clone, Copy)]
 pub struct Record {
     pub kind: Kind,
-    pub begins_with_time: bool,
-    /// The time in its date.
-    made: Option<u32>,
+    pub has_date: bool,
     pub serial: u64,
     length: usize,
     pub place: Place,
     pub end: Place,
-}
-
-impl Record {
-    pub fn is_dated(&self) -> bool {
-        self.begins_with_time || self.made.is_some()
-    }
 }
 
 pub enum Written {
@@ -188,9 +173,7 @@ impl<F: Flash> Records<F> {
 
     fn in_rest_of_sector(&self, mut place: Place) -> impl Iterator<Item = Record> {
         let next = move || {
-            let mut record = self.header_at(place).or_else(|| self.search_from(place))?;
-            record.made = self.date_of(&record);
-            record.end = self.end(record.place, record.length, record.made);
+            let record = self.header_at(place).or_else(|| self.search_from(place))?;
             place = record.end;
             Some(record)
         };
@@ -207,30 +190,11 @@ impl<F: Flash> Records<F> {
     /// A report and its time, which is 0 if it has none.
     pub fn report<'b>(&self, record: &Record, buffer: &'b mut Buffer) -> Option<(&'b [u8], u32)> {
         let body = self.body(record, buffer)?;
-        if record.begins_with_time {
-            let (made, report) = body.split_first_chunk()?;
-            return Some((report, u32::from_le_bytes(*made)));
+        if !record.has_date {
+            return Some((body, 0));
         }
-        // A date that is misread looks like none. The body has been read in between, so no one spell spoils both looks.
-        let made = record.made.or_else(|| self.date_of(record));
-        Some((body, made.unwrap_or(0)))
-    }
-
-    fn date_of(&self, record: &Record) -> Option<u32> {
-        (record.kind == Kind::Report && self.has_room(record.place, record.length, Some(0)))
-            .then_some(())?;
-        let address = self.address(record.place) + (OVERHEAD_BYTES + record.length) as u32;
-        let (salt, mut date) = (body_salt(address, record.serial), [0; DATE_BYTES]);
-        let read = |it: &mut [u8]| self.flash.read(address, it);
-        let is_tagged = |_| {
-            read(&mut date[..1]);
-            (date[0] ^ DATE_TAG).count_ones() <= 1
-        };
-        (0..READS).any(is_tagged).then_some(())?;
-        let was_corrected = reading::checked::<DATE_CHECKSUM_BYTES>(salt, &mut date, read)?;
-        let made = date.strip_prefix(&[DATE_TAG])?.first_chunk()?;
-        self.count_read(was_corrected);
-        Some(u32::from_le_bytes(*made))
+        let (made, report) = body.split_first_chunk()?;
+        Some((report, u32::from_le_bytes(*made)))
     }
 
     pub fn tail(&self, place: Place) -> Tail {
@@ -247,8 +211,8 @@ impl<F: Flash> Records<F> {
         }
     }
 
-    pub fn has_room(&self, place: Place, body_bytes: usize, made: Option<u32>) -> bool {
-        self.end(place, body_bytes, made).offset <= self.geometry.sector_bytes
+    pub fn has_room(&self, place: Place, body_bytes: usize) -> bool {
+        self.end(place, body_bytes).offset <= self.geometry.sector_bytes
     }
 
     /// Gives the sector's start, if all of it reads as erased afterwards.
@@ -276,25 +240,9 @@ impl<F: Flash> Records<F> {
         2 * readable.saturating_sub(self.corrected_reads.get() - corrected_before) > all
     }
 
-    /// Erases `sector`, and says whether the chip [answers](reading::answers) there.
-    pub fn answers_in(&mut self, sector: u32) -> bool {
-        let address = self.address(Place { sector, offset: 0 });
-        let answers = reading::answers(&mut self.flash, address, reading::Patterns::Opposite);
-        self.failed_writes = self.failed_writes.saturating_add((!answers).into());
-        answers
-    }
-
-    /// Only a report may say when it was `made`.
     #[inline(never)] // Its buffer must not stay on the stack of its callers.
-    pub fn write(
-        &mut self,
-        place: Place,
-        kind: Kind,
-        serial: u64,
-        body: &[u8],
-        made: Option<u32>,
-    ) -> Written {
-        let (address, end) = (self.address(place), self.end(place, body.len(), made));
+    pub fn write(&mut self, place: Place, kind: Kind, serial: u64, body: &[u8]) -> Written {
+        let (address, end) = (self.address(place), self.end(place, body.len()));
         let mut buffer: Buffer = [ERASED; _];
         let (header, rest) = buffer.split_at_mut(HEADER_BYTES);
         header[..8].copy_from_slice(
@@ -304,26 +252,15 @@ impl<F: Flash> Records<F> {
         rest[..body.len()].copy_from_slice(body);
         let salt = body_salt(address + HEADER_BYTES as u32, serial);
         checksum::write::<CHECKSUM_BYTES>(salt, &mut rest[..body.len() + CHECKSUM_BYTES]);
-        let mut length = OVERHEAD_BYTES + body.len();
-        if let Some(made) = made {
-            let date = &mut buffer[length..][..DATE_BYTES];
-            date[0] = DATE_TAG;
-            date[1..][..TIME_BYTES].copy_from_slice(&made.to_le_bytes());
-            checksum::write::<DATE_CHECKSUM_BYTES>(
-                body_salt(address + length as u32, serial),
-                date,
-            );
-            length += DATE_BYTES;
-        }
         self.flash
             .write(address, &buffer[..(end.offset - place.offset) as usize]);
 
         let is_durable = match kind {
             Kind::Mark | Kind::Start => true,
-            Kind::Report | Kind::ReportWithTime => self.flash.sync_report(),
+            Kind::Report | Kind::DatedReport => self.flash.sync_report(),
             Kind::Checkpoint => self.flash.sync(),
         };
-        let pieces = buffer[..length]
+        let pieces = buffer[..body.len() + OVERHEAD_BYTES]
             .chunks(PIECE_BYTES)
             .zip((address..).step_by(PIECE_BYTES));
         let wrong_bits: u32 = pieces
@@ -342,7 +279,7 @@ impl<F: Flash> Records<F> {
 
     fn header_at(&self, place: Place) -> Option<Record> {
         let (address, mut header) = (self.address(place), [0; HEADER_BYTES]);
-        self.has_room(place, 0, None).then_some(())?;
+        self.has_room(place, 0).then_some(())?;
         self.read_checked::<HEADER_CHECKSUM_BYTES>(address, address.into(), &mut header)?;
         self.parse(&header, place)
     }
@@ -394,15 +331,14 @@ impl<F: Flash> Records<F> {
         let (length, serial) = (usize::from((word >> 40) as u16), word % (1 << 40));
         let record = Record {
             kind,
-            begins_with_time: header[0] == Kind::ReportWithTime as u8,
-            made: None,
+            has_date: header[0] == Kind::DatedReport as u8,
             serial,
             length,
             place,
-            end: self.end(place, length, None),
+            end: self.end(place, length),
         };
-        (length <= MAX_REPORT_BYTES + TIME_BYTES * usize::from(record.begins_with_time)
-            && self.has_room(place, length, None))
+        (length <= MAX_REPORT_BYTES + DATE_BYTES * usize::from(record.has_date)
+            && self.has_room(place, length))
         .then_some(record)
     }
 
@@ -458,21 +394,17 @@ impl<F: Flash> Records<F> {
         bytes: &mut [u8],
     ) -> Option<()> {
         let was_corrected = reading::checked::<N>(salt, bytes, |it| self.flash.read(address, it))?;
-        self.count_read(was_corrected);
-        Some(())
-    }
-
-    fn count_read(&self, was_corrected: bool) {
         (self.corrected_reads).update(|count| count.saturating_add(was_corrected.into()));
+        Some(())
     }
 
     fn address(&self, place: Place) -> u32 {
         place.sector * self.geometry.sector_bytes + place.offset
     }
 
-    fn end(&self, place: Place, body_bytes: usize, made: Option<u32>) -> Place {
-        let bytes = OVERHEAD_BYTES + body_bytes + made.map_or(0, |_| DATE_BYTES);
-        let bytes = (bytes as u32).next_multiple_of(self.geometry.write_bytes);
+    pub fn end(&self, place: Place, body_bytes: usize) -> Place {
+        let bytes =
+            ((body_bytes + OVERHEAD_BYTES) as u32).next_multiple_of(self.geometry.write_bytes);
         Place {
             offset: place.offset + bytes,
             ..place

@@ -1,6 +1,6 @@
 //! What one pass over the flash finds at boot. It is believed only once another pass has found the same.
 
-use wire::VehicleCertificate;
+use wire::{Position, VehicleCertificate};
 
 use super::{
     Flash, FlashError,
@@ -17,7 +17,6 @@ pub struct Scan {
     pub head: Place,
     pub is_head_erased: bool,
     pub front_hint: Place,
-    pub puts_times_first: bool,
 }
 
 impl Scan {
@@ -61,7 +60,6 @@ impl Scan {
             head,
             is_head_erased: false,
             front_hint: head,
-            puts_times_first: false,
         };
         scan.find_head(records);
         scan.find_front(records);
@@ -77,7 +75,6 @@ impl Scan {
                 .in_sector(sector)
                 .take_while(|record| record.kind != Kind::Checkpoint)
             {
-                self.puts_times_first |= record.begins_with_time;
                 if record.kind == Kind::Mark
                     && record.serial > self.state.front
                     && let Some(position) = records
@@ -123,6 +120,11 @@ impl Scan {
         // With every checkpoint and mark gone, the reports that remain are all there is to go by.
         if self.checkpoints.durable_front.is_none() && self.state.position.is_none() {
             self.state.front = oldest.map_or(self.back, |record| record.serial);
+            // Some may have been saved, so only a group that has none may take them without a renumbering.
+            if oldest.is_some() {
+                self.state.position = Some(Position::default());
+                self.state.doubtful_from = self.state.front;
+            }
         }
     }
 }

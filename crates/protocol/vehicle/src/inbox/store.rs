@@ -20,11 +20,14 @@ pub trait InboxStore {
 /// It divides every sector.
 const CHUNK_BYTES: usize = 256;
 
-/// An [`InboxStore`] on a range of raw [`Flash`] of its own, with room for at least two records: 8 KiB, and two sectors.
+/// The fewest with which flash that shows no record can be tried: one to stake, and two to take turns.
+const LEAST_NEW_SLOTS: u32 = 3;
+
+/// An [`InboxStore`] on a range of raw [`Flash`] of its own, with room for at least three records: 12 KiB, and three sectors.
+/// With four, any one may be dead from the start. Room for two will do only if it already has a record.
 ///
-/// Each save erases the next slot in a ring, and a command takes four, or at times five. So two slots of 100,000 cycles
-/// last for 50,000 commands, and more slots for longer. One wrong bit in a slot is corrected, and the loss of a whole
-/// slot repeats no command that is finished.
+/// Each save erases the next slot in a ring, and a command takes four. So four slots of 100,000 cycles last for
+/// 100,000 commands. One wrong bit in a slot is corrected, and the loss of a whole slot repeats no command that is finished.
 pub struct FlashStore<F> {
     flash: F,
     slot_bytes: u32,
@@ -34,7 +37,7 @@ pub struct FlashStore<F> {
 }
 
 impl<F: Flash> FlashStore<F> {
-    /// Fails with [`FlashError::Geometry`] if the range is too small.
+    /// Fails with [`FlashError::Geometry`] if the range is too small. So does a load, if it is too small for a new inbox.
     pub fn new(flash: F) -> Result<Self, FlashError> {
         let bytes = flash
             .geometry()
@@ -77,39 +80,32 @@ impl<F: Flash> FlashStore<F> {
         })
     }
 
-    /// Flash that seemed blank may only have been slow to wake. So it looks twice, with a write between that reads back,
-    /// and no one spell of misreads can spoil both looks.
+    /// Flash that seemed blank may only be misreading. So it stakes an exposed slot, and looks again once that has answered.
     #[inline(never)] // Its buffer must not be on the stack of a caller that checks a signature.
     fn save_the_first(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
-        let (scratch, mut has_answered) = (&mut InboxRecord([0; _]), false);
+        let scratch = &mut InboxRecord([0; _]);
         for slot in 0..self.slots {
-            if !has_answered && !self.is_exposed(slot) {
+            if !self.is_exposed(slot) {
                 continue;
             } else if self.latest(scratch)?.is_some() {
                 return Err(FlashError::Unsteady);
-            } else if self.write(slot, record) {
+            }
+            // Once each bit has read both ways, no fault that lasts can hide another record.
+            (scratch.0.iter_mut().zip(&record.0)).for_each(|(to, it)| *to = !it);
+            if self.write(slot, scratch) && self.write(slot, record) {
                 let is_alone = self.latest(scratch)? == Some((record.serial(), slot));
                 self.current = is_alone.then_some(slot);
                 return self.current.map(drop).ok_or(FlashError::Unsteady);
             }
-            has_answered = has_answered || self.answers_in(slot);
             // Or a record with one stuck bit would be taken for an earlier one.
             self.erase(slot);
         }
         Err(FlashError::NotWritten)
     }
 
-    /// Whether a first save may try this slot before the chip has answered. A chip that does not answer may still erase.
-    /// No two in a row are exposed.
+    /// Whether a first save may erase this slot. No two in a row are exposed, and a finished record goes to another first.
     fn is_exposed(&self, slot: u32) -> bool {
-        slot.is_multiple_of(2) && slot + 1 != self.slots
-    }
-
-    /// Whether the chip [answers](reading::answers) at the start of `slot`. A laxer proof would take more worn chips, but
-    /// let more misreads erase every slot, and a refusal is better than a repeated command.
-    fn answers_in(&mut self, slot: u32) -> bool {
-        let address = slot * self.slot_bytes;
-        reading::answers(&mut self.flash, address, reading::Patterns::Alike)
+        slot.is_multiple_of(2) && slot + 1 != self.slots && self.slots >= LEAST_NEW_SLOTS
     }
 
     /// Tries each slot but the current one, from `first` on.
@@ -154,6 +150,7 @@ impl<F: Flash> InboxStore for FlashStore<F> {
         match self.latest(record)? {
             Some((_, slot)) if !self.read(slot, record) => return Err(FlashError::Unsteady),
             Some((_, slot)) => self.current = Some(slot),
+            None if self.slots < LEAST_NEW_SLOTS => return Err(FlashError::Geometry),
             None => record.0.fill(0),
         }
         Ok(())
@@ -170,9 +167,7 @@ impl<F: Flash> InboxStore for FlashStore<F> {
             next + u32::from(is_finished && self.is_exposed(next)),
             record,
         )?;
-        // Only one of two slots is not exposed, and an open command must leave it free.
-        let is_in_the_way = record.stage() == Stage::Open && (slot, self.slots) == (1, 2);
-        if is_finished || is_in_the_way {
+        if is_finished {
             let _ = self.save_from(slot + 1, record);
         }
         Ok(())

@@ -1,13 +1,20 @@
-//! What the urgent outbox keeps in place of a position. Earlier releases pass over any that they do not know.
+//! What the urgent outbox keeps in place of a position.
 //!
 //! ```text
-//! waiting:  next = its end's, or 0   hash = its end's first 4, or its anchor | earlier 3 | newer from 4 | ff x 5
-//! released: next = its end's         hash = made 4 | overtaken 4 | 1 if those were counted | 00 x 7
+//! waiting:  next = its end's, or 0   hash = its end's first 4 | flags 1 | earlier 2 | newer from 4 | ff x 5
+//! released: next = its end's         hash = made 4 | overtaken 4 | flags 1 | 00 x 7
 //! ```
+//!
+//! Only a note with the flag `CURRENT` lists every place that its report may have. Release 0.2.0 sent without a note,
+//! and it could run after 0.3.0 had written one.
 
 use wire::{Position, SignedHandshakeKey};
 
 use crate::flash::reading::fill_with_pattern;
+
+const CURRENT: u8 = 0x80;
+/// A waiting note's flags count the reports that it was stored beside, up to this, above two bits for its `Earlier`.
+const COUNTS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Note {
@@ -22,11 +29,11 @@ pub(super) enum Note {
 pub(super) struct Waiting {
     /// Where it would have taken the session, as it was last sent.
     end: Option<(u64, [u8; 4])>,
-    /// Until it has an end: the start of a hash that the ordinary reports lead to by themselves, or zeros.
-    anchor: [u8; 4],
     earlier: Earlier,
     /// The low bits of the number of the first ordinary report that was pushed after the last urgent one.
     pub newer_from: u32,
+    /// How many urgent reports `newer_from` takes account of, if that is known.
+    reports: Option<u8>,
 }
 
 /// Where else a packet that has yet to be fenced off may put it.
@@ -46,22 +53,50 @@ pub(super) struct Released {
     pub made: u32,
     /// How many older reports follow it. Release 0.2.0 did not count them.
     pub overtaken: Option<u32>,
+    /// If so, any report in the outbox was pushed since, and has not been sent.
+    pub is_current: bool,
 }
 
-/// A [`Note::Saved`] has no room to say which ordinary reports are newer. So that is kept in place of the urgent outbox's
-/// handshake key, which no release reads. `newer_from` counts the urgent report, which ends at `end`.
-pub(super) fn footnote(end: Position, newer_from: u64) -> SignedHandshakeKey {
-    let mut it = SignedHandshakeKey::from_bytes(&[0; _]);
-    fill_with_pattern(&mut it.signature, 0);
-    it.signature[..16].copy_from_slice(&end.hash);
-    it.signature[16..24].copy_from_slice(&newer_from.to_le_bytes());
-    it
+/// Of the last urgent report to be saved. It outlasts that report's notes, in the place of the urgent outbox's handshake key.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Footnote {
+    /// Where it took the session.
+    pub end: Position,
+    /// The first ordinary report that is newer than every urgent one.
+    pub newer_from: u64,
+    /// How many reports the ordinary outbox had [released](crate::Outbox::released) at `end`.
+    pub released: Option<u64>,
 }
 
-/// `None` if it is some other note's.
-pub(super) fn newer_from_in(footnote: SignedHandshakeKey, end: Position) -> Option<u64> {
-    let rest = footnote.signature.strip_prefix(&end.hash)?;
-    rest.first_chunk().copied().map(u64::from_le_bytes)
+impl From<Footnote> for SignedHandshakeKey {
+    fn from(footnote: Footnote) -> Self {
+        let mut it = Self::from_bytes(&[0; _]);
+        fill_with_pattern(&mut it.signature, 0);
+        let numbers = [
+            footnote.end.next,
+            footnote.newer_from,
+            footnote.released.unwrap_or(u64::MAX),
+        ];
+        it.signature[..16].copy_from_slice(&footnote.end.hash);
+        it.signature[16..40].copy_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
+        it
+    }
+}
+
+impl Footnote {
+    /// `None` if it is a real key, from when the storage was an ordinary outbox.
+    pub fn in_place_of(key: SignedHandshakeKey) -> Option<Self> {
+        let number = |at: usize| Some(u64::from_le_bytes(*key.signature[at..].first_chunk()?));
+        let it = Self {
+            end: Position {
+                next: number(16)?,
+                hash: *key.signature.first_chunk()?,
+            },
+            newer_from: number(24)?,
+            released: number(32).filter(|it| *it != u64::MAX),
+        };
+        (SignedHandshakeKey::from(it) == key).then_some(it)
+    }
 }
 
 fn short(end: Position) -> Option<(u64, [u8; 4])> {
@@ -71,9 +106,9 @@ fn short(end: Position) -> Option<(u64, [u8; 4])> {
 impl Waiting {
     pub const UNKNOWN: Self = Self {
         end: None,
-        anchor: [0; _],
         earlier: Earlier::Anywhere,
         newer_from: 0,
+        reports: None,
     };
 
     pub const UNSENT: Self = Self {
@@ -92,15 +127,16 @@ impl Waiting {
         self.end.is_none() && self.earlier == Earlier::Nowhere
     }
 
-    pub fn unsent(anchor: Option<Position>) -> Self {
+    pub fn beside(self, reports: usize) -> Self {
         Self {
-            anchor: anchor.and_then(short).unwrap_or_default().1,
-            ..Self::UNSENT
+            reports: Some((reports % COUNTS) as u8),
+            ..self
         }
     }
 
-    pub fn has_anchor(self, position: Position) -> bool {
-        self.anchor != [0; 4] && position.hash.starts_with(&self.anchor)
+    /// Whether the last of so many reports was pushed after it was stored.
+    pub fn misses_the_last_of(self, reports: usize) -> bool {
+        self.reports.map(|it| (usize::from(it) + 1) % COUNTS) == Some(reports % COUNTS)
     }
 
     /// An open ticket has fenced off every earlier end. An opening packet starts at the welcome's position, so it
@@ -114,7 +150,6 @@ impl Waiting {
         };
         Self {
             end: short(end),
-            anchor: [0; _],
             earlier,
             ..self
         }
@@ -131,7 +166,8 @@ impl Waiting {
     /// Whether it is the last report of a session that is at `position`, for when no hash can be taken to tell.
     pub fn is_last_at(self, position: Position) -> Option<bool> {
         match self.earlier {
-            _ if self.next() == Some(position.next) => self.has_end(position).then_some(true),
+            // Whenever it had that number, the same reports came before it.
+            _ if self.next() == Some(position.next) => Some(self.has_end(position)),
             Earlier::Nowhere => Some(false),
             Earlier::At(next) => Some(next == position.next as u16),
             Earlier::Anywhere => None,
@@ -141,57 +177,29 @@ impl Waiting {
 
 impl From<Position> for Note {
     fn from(position @ Position { next, hash }: Position) -> Self {
-        match hash {
-            [
-                a,
-                b,
-                c,
-                d,
-                kind,
-                e,
-                f,
-                g,
-                h,
-                i,
-                j,
-                0xff,
-                0xff,
-                0xff,
-                0xff,
-                0xff,
-            ] => Self::Waiting(Waiting {
-                end: (next > 0).then_some((next, [a, b, c, d])),
-                anchor: if next > 0 { [0; _] } else { [a, b, c, d] },
-                earlier: match kind {
-                    0 => Earlier::Nowhere,
-                    1 => Earlier::At(u16::from_le_bytes([e, f])),
+        let number =
+            |at: usize| u32::from_le_bytes(*hash[at..].first_chunk().expect("it is a field"));
+        if hash[11..] == [0xff; 5] {
+            let is_current = hash[4] & CURRENT != 0;
+            Self::Waiting(Waiting {
+                end: short(position).filter(|_| next > 0),
+                earlier: match hash[4] & 3 {
+                    0 if is_current => Earlier::Nowhere,
+                    1 if is_current => Earlier::At(number(5) as u16),
                     _ => Earlier::Anywhere,
                 },
-                newer_from: u32::from_le_bytes([g, h, i, j]),
-            }),
-            [
-                a,
-                b,
-                c,
-                d,
-                e,
-                f,
-                g,
-                h,
-                is_counted @ ..=1,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-            ] => Self::Released(Released {
+                newer_from: number(7),
+                reports: is_current.then_some((hash[4] & !CURRENT) >> 2),
+            })
+        } else if hash[8] & !CURRENT <= 1 && hash[9..] == [0; 7] {
+            Self::Released(Released {
                 next,
-                made: u32::from_le_bytes([a, b, c, d]),
-                overtaken: (is_counted == 1).then_some(u32::from_le_bytes([e, f, g, h])),
-            }),
-            _ => Self::Saved(position),
+                made: number(0),
+                overtaken: (hash[8] & 1 == 1).then_some(number(4)),
+                is_current: hash[8] & CURRENT != 0,
+            })
+        } else {
+            Self::Saved(position)
         }
     }
 }
@@ -202,14 +210,14 @@ impl From<Note> for Position {
         let next = match note {
             Note::Saved(position) => return position,
             Note::Waiting(it) => {
-                let (next, start) = it.end.unwrap_or((0, it.anchor));
+                let (next, start) = it.end.unwrap_or_default();
                 let (kind, earlier) = match it.earlier {
                     Earlier::Nowhere => (0, 0),
                     Earlier::At(next) => (1, next),
                     Earlier::Anywhere => (2, 0),
                 };
                 hash[..4].copy_from_slice(&start);
-                hash[4] = kind;
+                hash[4] = CURRENT | it.reports.unwrap_or(0) << 2 | kind;
                 hash[5..7].copy_from_slice(&earlier.to_le_bytes());
                 hash[7..11].copy_from_slice(&it.newer_from.to_le_bytes());
                 hash[11..].fill(0xff);
@@ -218,7 +226,7 @@ impl From<Note> for Position {
             Note::Released(it) => {
                 hash[..4].copy_from_slice(&it.made.to_le_bytes());
                 hash[4..8].copy_from_slice(&it.overtaken.unwrap_or(0).to_le_bytes());
-                hash[8] = it.overtaken.is_some().into();
+                hash[8] = u8::from(it.overtaken.is_some()) | (CURRENT * u8::from(it.is_current));
                 it.next
             }
         };

@@ -8,7 +8,7 @@ use wire::{
     PACKET_OVERHEAD_BYTES, Packer, PacketWriter, Position, PrivateKey, SHORT_PACKET_BYTES,
 };
 
-use super::{Stage, Vehicle};
+use super::{NO_HOLE, Stage, Vehicle};
 use crate::{Outbox, Sent, Transmit, flight::Packet, keys::Keys};
 
 /// A short packet gives its age only from this many seconds away, so that a retry costs no more bytes than the first try.
@@ -42,7 +42,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             false => front + self.due_in_outbox() as u64,
         };
         let keys = self.keys.as_ref().filter(|_| self.stage == Stage::Open);
-        first..keys.map_or(first, |keys| end.min(self.hole).min(keys.seq_limit()))
+        // With no answer to wait for, a report that could not be read is tried again.
+        let hole = if self.flight.is_empty() {
+            NO_HOLE
+        } else {
+            self.hole
+        };
+        first..keys.map_or(first, |keys| end.min(hole).min(keys.seq_limit()))
     }
 
     pub(super) fn packet_due_at(&self) -> Option<Duration> {
@@ -67,11 +73,15 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             self.unsent(),
             self.stage == Stage::Opening,
         );
+        if !is_opening && self.flight.is_empty() {
+            self.hole = NO_HOLE;
+        }
         let opens_at = self
             .urgent
             .as_ref()
             .and_then(|it| it.opens_at)
-            .filter(|_| is_opening);
+            // An ack that storage failed at may have taken the outbox beyond it.
+            .filter(|it| is_opening && it.next >= front);
         let start = opens_at.or_else(|| self.position_at(unsent.start));
         let (Some(header), Some(start)) = (self.keys.as_mut()?.next_header(now), start) else {
             self.close(now);
@@ -139,7 +149,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         );
         if self.hole == start.next && !is_opening && !self.has_urgent() {
             // Only an opening position can say whether the group has that report, or ever will.
-            if self.hole == front {
+            if self.hole == front || self.flight.is_empty() {
                 self.close(now);
             }
             return None;

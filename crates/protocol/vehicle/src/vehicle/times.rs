@@ -107,6 +107,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 next,
                 made,
                 overtaken,
+                ..
             })) if !self.has_urgent() => {
                 // Once those that it overtook have gone, the clock may have begun again, or been set back.
                 let end = overtaken.map(|it| held.end.min(next + u64::from(it)));

@@ -15,33 +15,39 @@ use wire::{Position, PrivateKey};
 
 use super::{
     Stage, Vehicle,
-    note::{self, Note, Released, Waiting},
+    account::Patience,
+    note::{Footnote, Note, Released, Waiting},
 };
 use crate::{
-    Outbox, PushError,
+    Outbox, PushError, Reading,
     collections::{Boxed, boxed},
 };
 
-/// The most that an urgent push waits to hash. More have been sent unremembered only before a boot's first ack.
-const MAX_HASHED_FOR_ANCHOR: u64 = 256;
+/// How long the other reports have the session to themselves, before urgent flash that does not answer is tried again.
+const SET_ASIDE_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Urgent<O> {
     /// Its position is a [`Note`].
     pub outbox: O,
     /// Its front report may have been sent, in this boot or another.
     pub is_in_doubt: bool,
-    /// Its note is from an earlier boot. Release 0.2.0 may have run since, and it sends without a note.
-    may_be_outdated: bool,
     /// Where the welcome had the session, if the front report may open the ticket from there.
     pub opens_at: Option<Position>,
     /// Its one report is saved, but the other outbox cannot store that. The report stays, to account for it after a boot.
     is_kept: bool,
     /// The front report's place could not be stored, so it goes only where no hole can hide it: first of all.
     pub goes_alone: bool,
+    pub patience: Patience,
+    /// Its flash has long not answered, and no packet can save its front report, so the others go on until then.
+    pub set_aside_until: Option<Duration>,
 }
 
 impl<O: Outbox> Urgent<O> {
     fn store(&mut self, note: Note) -> Result<(), O::Error> {
+        let note = match note {
+            Note::Waiting(it) => Note::Waiting(it.beside(self.outbox.len())),
+            other => other,
+        };
         self.outbox.release(0, note.into())?; // So that it does not count as a renumbering.
         self.outbox.number_from(note.into())
     }
@@ -50,10 +56,11 @@ impl<O: Outbox> Urgent<O> {
         self.outbox.position().map(Note::from)
     }
 
-    fn waiting(&self) -> Waiting {
+    pub fn waiting(&self) -> Waiting {
         match self.note() {
             Some(Note::Waiting(it)) => it,
             Some(Note::Saved(end)) => Waiting::UNKNOWN.sent_to(end, true),
+            Some(Note::Released(it)) if it.is_current => Waiting::UNSENT,
             _ => Waiting::UNKNOWN,
         }
     }
@@ -63,7 +70,7 @@ impl<O: Outbox> Urgent<O> {
     }
 
     /// Where the front report took the session, if an ack has said.
-    fn saved_at(&self) -> Option<Position> {
+    pub fn saved_at(&self) -> Option<Position> {
         match self.note()? {
             Note::Saved(end) => Some(end),
             _ => None,
@@ -75,22 +82,32 @@ impl<O: Outbox> Urgent<O> {
         report: &[u8],
         made: u32,
         newer_from: u64,
-        anchor: Option<Position>,
     ) -> Result<(), PushError<O::Error>> {
         let before = self.outbox.len();
-        let waiting = match self.note() {
+        // If the power fails before the report has a note of its own, the last must say what is known of it.
+        match self.note() {
             Some(Note::Saved(_)) if before > 0 => return self.outbox.push_dated(report, made),
-            _ if before > 0 => self.waiting(),
+            _ if before > 0 => {}
             // Storage has lost the last one without a trace, and this one must not inherit its place.
             Some(Note::Waiting(it)) if !it.is_unsent() => {
                 self.store(Note::Waiting(Waiting::UNKNOWN))?;
-                Waiting::UNKNOWN
             }
-            _ => Waiting::unsent(anchor),
-        };
+            Some(
+                Note::Waiting(_)
+                | Note::Released(Released {
+                    is_current: true, ..
+                }),
+            ) => {}
+            Some(Note::Released(it)) => self.store(Note::Released(Released {
+                is_current: true,
+                ..it
+            }))?,
+            Some(Note::Saved(_)) | None => self.store(Note::Waiting(Waiting::UNSENT))?,
+        }
+        let waiting = self.waiting();
         let pushed = self.outbox.push_dated(report, made);
         if self.outbox.len() > before {
-            // Without this, a hole may have one report saved twice.
+            // A failure can cost only a pointer to the newest.
             let _ = self.store(Note::Waiting(waiting.followed_from(newer_from)));
         }
         pushed
@@ -100,30 +117,48 @@ impl<O: Outbox> Urgent<O> {
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Gives it a second outbox, for [urgent reports](Self::push_urgent), so that a full backlog cannot keep one out.
     /// Once it has been used, give it at every boot, before anything is sent. Otherwise some reports may be saved twice.
-    pub fn set_urgent_outbox(&mut self, mut outbox: O) -> Result<(), O::Error> {
-        outbox.on_made_urgent();
+    pub fn set_urgent_outbox(&mut self, outbox: O) -> Result<(), O::Error> {
         let mut urgent = Urgent {
-            is_in_doubt: !outbox.is_empty(),
-            may_be_outdated: !outbox.is_empty(),
+            is_in_doubt: false,
             outbox,
             opens_at: None,
             is_kept: false,
             goes_alone: false,
+            patience: Patience::Whole,
+            set_aside_until: None,
         };
         // This storage was once an ordinary outbox.
         if urgent.saved_at().is_some() && urgent.outbox.is_empty() {
             urgent.store(Note::Waiting(Waiting::UNSENT))?;
         }
-        let (saved_at, footnote) = (urgent.saved_at(), urgent.outbox.handshake_key());
+        let footnote = (urgent.outbox.handshake_key()).and_then(Footnote::in_place_of);
+        if let Some(it) =
+            footnote.filter(|it| urgent.saved_at().is_some() || !urgent.has_place(it.end))
+        {
+            self.catch_up_with(it)?;
+        }
+        // The power failed in the last push, so every ordinary report is older.
+        let is_uncounted = match (urgent.note(), urgent.outbox.len()) {
+            (Some(Note::Waiting(it)), held @ 1..) => it.misses_the_last_of(held),
+            (Some(Note::Released(it)), 1..) => it.is_current,
+            _ => false,
+        };
+        if is_uncounted {
+            let _ = urgent.store(Note::Waiting(
+                urgent.waiting().followed_from(self.held().end),
+            ));
+        }
+        let saved_at = urgent.saved_at();
         self.urgent = Some(boxed(urgent));
         if let Some(end) = saved_at {
-            self.times.newer = match footnote.and_then(|it| note::newer_from_in(it, end)) {
-                Some(newer_from) => self.end_once_released(end).saturating_sub(newer_from) as u32,
+            self.times.newer = match footnote.filter(|it| it.end == end) {
+                Some(it) => self.end_once_released(end).saturating_sub(it.newer_from) as u32,
                 None => self.newer_by_dates(),
             };
         }
         let finished = self.finish_release();
-        if self.has_urgent() {
+        if let Some(urgent) = self.urgent_mut().filter(|it| !it.outbox.is_empty()) {
+            urgent.is_in_doubt = true;
             self.close(Duration::ZERO);
         }
         finished
@@ -134,11 +169,42 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.held().end + u64::from(self.held().start < end.next)
     }
 
-    /// Stores which ordinary reports are newer, for a [`Note::Saved`] of `end`. A failure can cost only a pointer to the newest.
+    /// Call it before a [`Note::Saved`] of `end`. A failure alone can cost only a pointer to the newest.
     fn store_footnote(&mut self, end: Position) {
-        let newer_from = (self.end_once_released(end)).saturating_sub(self.times.newer.into());
-        let footnote = note::footnote(end, newer_from);
-        let _ = (self.urgent_mut()).map(|it| it.outbox.save_handshake_key(footnote));
+        let count = end.next.saturating_sub(self.held().start + 1);
+        let footnote = Footnote {
+            end,
+            newer_from: (self.end_once_released(end)).saturating_sub(self.times.newer.into()),
+            released: (self.outbox.released()).and_then(|it| {
+                (it + count).checked_sub(self.held().start.saturating_sub(end.next))
+            }),
+        };
+        let _ = (self.urgent_mut()).map(|it| it.outbox.save_handshake_key(footnote.into()));
+    }
+
+    /// Call it on a renumbering, after which the footnote's position means nothing.
+    pub(super) fn drop_footnote(&mut self) {
+        if let Some(it) = self
+            .urgent_mut()
+            .filter(|it| it.outbox.handshake_key().is_some())
+        {
+            let _ = it.outbox.save_handshake_key(Footnote::default().into());
+        }
+    }
+
+    /// Takes the ordinary outbox on to the last urgent report, if it could not store that it had got there.
+    fn catch_up_with(&mut self, Footnote { end, released, .. }: Footnote) -> Result<(), O::Error> {
+        let count = released
+            .zip(self.outbox.released())
+            .and_then(|(then, now)| then.checked_sub(now));
+        if let (Some(count), Some(front)) = (count, self.outbox.position())
+            && count <= self.outbox.countable() as u64
+            && front.next + count < end.next
+        {
+            self.outbox.release(count as usize, end)?;
+            self.sent_end = end.next + self.outbox.countable() as u64;
+        }
+        Ok(())
     }
 
     /// Takes the last step of `release_with_urgent`, if storage or the power failed before that.
@@ -157,8 +223,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                     next,
                     made,
                     overtaken,
+                    is_current: true,
                 }),
-                _ => Note::Waiting(Waiting::UNSENT.followed_from(newer_from)),
+                held => Note::Waiting(Waiting::UNSENT.followed_from(newer_from).beside(held - 1)),
             };
             urgent.outbox.release(1, note.into())?;
             (urgent.is_in_doubt, urgent.goes_alone) = (false, false);
@@ -202,7 +269,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             urgent
                 .waiting()
                 .sent_to(end, is_opening)
-                .followed_from(newer_from),
+                .followed_from(newer_from)
+                .beside(urgent.outbox.len()),
         );
         if urgent.goes_alone || urgent.note() != Some(note) {
             urgent.goes_alone = urgent.store(note).is_err();
@@ -225,10 +293,11 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     pub(super) fn release_kept(&mut self, position: Position) -> Result<(), O::Error> {
         let is_passed = |it: &Position| (self.held().start + 1..position.next).contains(&it.next);
         if let Some(end) = self.urgent_saved_at().filter(is_passed) {
-            let (unsent, released) = (
-                self.held().end - self.sent_end,
-                self.release_with_urgent(end),
-            );
+            let unsent = self.held().end - self.sent_end;
+            let released = match end.next - 1 <= self.sent_end {
+                true => self.release_with_urgent(end, true),
+                false => Ok(()),
+            };
             self.sent_end = self.held().end - unsent;
             released?;
         }
@@ -268,13 +337,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             let _ = self.finish_release();
         }
         let (waiting, made) = (self.urgent_reports(), self.date_report(now));
-        let (newer_from, anchor) = (self.held().end, self.anchor());
+        let newer_from = self.held().end;
         let pushed = self
             .urgent_mut()
             .ok_or(PushError::Full)?
-            .push(report, made, newer_from, anchor);
+            .push(report, made, newer_from);
         if self.urgent_reports() > waiting {
             self.times.on_urgent_pushed(now);
+            self.take_up_urgent(Duration::MAX);
             if let Some(end) = self.urgent_saved_at() {
                 self.store_footnote(end);
             }
@@ -306,7 +376,18 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     pub(super) fn has_urgent(&self) -> bool {
-        self.urgent_reports() > 0
+        self.urgent_reports() > 0 && self.urgent_due_at().is_none()
+    }
+
+    /// When reports that have been set aside are tried again.
+    pub(super) fn urgent_due_at(&self) -> Option<Duration> {
+        self.urgent.as_ref()?.set_aside_until
+    }
+
+    pub(super) fn take_up_urgent(&mut self, now: Duration) {
+        if let Some(urgent) = self.urgent_mut() {
+            urgent.set_aside_until.take_if(|it| *it <= now);
+        }
     }
 
     pub(super) fn urgent_mut(&mut self) -> Option<&mut Urgent<O>> {
@@ -330,13 +411,17 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let is_known = self.has_urgent()
             && self.begin_at(position).is_ok()
             && self.is_reached_by_outbox(position);
-        let has_rival = (self.with_urgent(|it, _| position.after(it)))
-            .is_some_and(|end| self.is_reached_by_outbox(end));
+        // A report that cannot be read may be either.
+        let may_be_ordinary = |it: Position| {
+            (self.position_if_sent(it.next)).is_some_and(|own| own.is_none_or(|own| own == it))
+        };
+        let has_rival = (self.with_urgent(|it, _| position.after(it))).is_none_or(may_be_ordinary);
         // A new place would be stored over the only sign that this one is not the ordinary reports'.
         let last_place = self.urgent.as_ref().and_then(|it| it.waiting().next());
-        let last_place = last_place.and_then(|it| self.position_if_sent(it)?);
+        let last_place = last_place.and_then(|it| self.position_if_sent(it));
         if let Some(urgent) = self.urgent_mut() {
-            let has_rival = has_rival || last_place.is_some_and(|it| urgent.has_place(it));
+            let has_rival =
+                has_rival || last_place.is_some_and(|it| it.is_none_or(|it| urgent.has_place(it)));
             let may_open = is_known
                 && !has_rival
                 && !urgent.goes_alone
@@ -351,71 +436,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.position_if_sent(position.next) == Some(Some(position))
     }
 
-    /// Where the ordinary reports that have been sent take the session.
-    fn anchor(&self) -> Option<Position> {
-        let front = self.outbox.position()?;
-        let known = self
-            .flight
-            .last_end_within(front.next..=self.sent_end)
-            .unwrap_or(front);
-        self.position_if_sent(self.sent_end.min(known.next + MAX_HASHED_FOR_ANCHOR))?
-    }
-
-    /// Whether the ordinary reports after `position` lead from it to the note's anchor or place. That proves it to be theirs
-    /// alone, whatever holes come before it, and whatever firmware has run since.
-    fn leads_to_the_note(&self, position: Position, waiting: Waiting) -> bool {
-        let next = |at: &Position| {
-            let index = at
-                .next
-                .checked_sub(self.held().start)
-                .filter(|_| at.next < self.sent_end)?;
-            self.outbox.with_report(index as usize, |it| at.after(it))
-        };
-        let is_its_place = |at: Position| {
-            waiting.next() == Some(at.next + 1)
-                && self.with_urgent(|it, _| waiting.has_end(at.after(it))) == Some(true)
-        };
-        position.next <= self.sent_end
-            && core::iter::successors(Some(position), next)
-                .any(|at| waiting.has_anchor(at) || is_its_place(at))
-    }
-
-    /// Erases the reports that take the session to `end` if the last of them is the urgent one, and says whether it did.
-    pub(super) fn release_with_urgent(&mut self, end: Position) -> Result<bool, O::Error> {
-        let (front, is_opening) = (self.held().start, self.stage == Stage::Opening);
-        let waiting = self
-            .urgent
-            .as_ref()
-            .map_or(Waiting::UNSENT, |it| it.waiting());
-        let is_current = self.urgent.as_ref().is_none_or(|it| !it.may_be_outdated);
-        let has_place = waiting.has_end(end);
-        let has_vanished = has_place && is_opening && !self.has_urgent();
-        // Under an open ticket it follows all that has been sent.
-        let may_be_last =
-            has_vanished || self.is_urgent_in_doubt() && (is_opening || end.next > self.sent_end);
-        let before = end.next.checked_sub(1).filter(|_| may_be_last);
-        let Some(before) = before.and_then(|seq| self.position_if_sent(seq)) else {
-            return Ok(false);
-        };
-        let count = (end.next - 1 - front) as usize;
-        let is_saved = match before.map(|before| self.with_urgent(|it, _| before.after(it) == end))
-        {
-            _ if (has_vanished || !has_place) && self.is_reached_by_outbox(end) => {
-                return Ok(false);
-            }
-            _ if has_vanished => false,
-            Some(Some(true)) => true,
-            None if is_opening && self.leads_to_the_note(end, waiting) => return Ok(false),
-            // No hash can be taken across a hole. If the last may be of either kind, both are kept.
-            None if is_opening && count <= self.outbox.countable() => match waiting.is_last_at(end)
-            {
-                Some(false) if is_current && end.next <= self.sent_end => return Ok(false),
-                is_last => is_last == Some(true),
-            },
-            // The urgent report is itself a hole.
-            Some(None) if is_opening => true,
-            _ => return Ok(false),
-        };
+    /// Erases the ordinary reports before the urgent one that took the session to `end`, and that one too if it `is_saved`.
+    pub(super) fn release_with_urgent(
+        &mut self,
+        end: Position,
+        is_saved: bool,
+    ) -> Result<(), O::Error> {
+        let count = (end.next - 1 - self.held().start) as usize;
         // Each step is durable before the next, and a boot can tell how far they got.
         if is_saved {
             self.store_footnote(end);
@@ -427,25 +454,38 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.sent_end = self.sent_end.max(end.next);
         // If this fails, only the urgent report would account for the position after a boot. It is kept until the next welcome.
         (self.outbox.number_from(end)).inspect_err(|_| self.close(Duration::ZERO))?;
-        self.finish_release().map(|()| true)
+        self.finish_release()
     }
 
     /// Call it on an opening position, which settles all that was sent under other tickets. Says how many urgent reports
-    /// storage has lost.
-    pub(super) fn settle_urgent(&mut self, position: Position) -> Result<usize, O::Error> {
-        let is_hole = self.has_urgent() && self.with_urgent(|_, _| ()).is_none();
-        let next = Note::Waiting(Waiting::UNSENT.followed_from(self.newer_from()));
+    /// storage has lost, or gives `None` if it takes another ticket to know.
+    pub(super) fn settle_urgent(
+        &mut self,
+        position: Position,
+        now: Duration,
+    ) -> Result<Option<usize>, O::Error> {
+        let (has_urgent, newer_from) = (self.has_urgent(), self.newer_from());
         let Some(urgent) = self.urgent_mut() else {
-            return Ok(0);
+            return Ok(Some(0));
         };
         // An empty opening packet may have overtaken one that has the report, and that can still be saved.
-        urgent.is_in_doubt &= urgent.opens_at == Some(position) && !is_hole;
-        urgent.may_be_outdated = false;
-        if !is_hole {
-            return Ok(0);
-        }
-        // The next must not inherit its place.
-        urgent.outbox.release(0, next.into())?;
-        urgent.outbox.discard_holes()
+        let is_in_doubt = urgent.is_in_doubt && urgent.opens_at == Some(position) && has_urgent;
+        let lost = match has_urgent.then(|| urgent.outbox.examine(0, |_| ())) {
+            None | Some(Ok(Reading::Found(()))) => 0,
+            Some(Err(unknown)) if urgent.patience != Patience::Spent => return Err(unknown),
+            Some(_) if is_in_doubt => return Ok(None),
+            Some(Err(_)) => {
+                urgent.set_aside_until = Some(now + SET_ASIDE_FOR);
+                0
+            }
+            Some(Ok(Reading::Lost)) => {
+                // The next must not inherit its place.
+                let next = Note::Waiting(Waiting::UNSENT.followed_from(newer_from));
+                urgent.outbox.release(0, next.into())?;
+                urgent.outbox.discard_holes()?
+            }
+        };
+        urgent.is_in_doubt = is_in_doubt;
+        Ok(Some(lost))
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     contents::{Contents, Step, take},
 };
 
-const SECTORS: u32 = 6;
+const SECTORS: u32 = 7;
 
 fn report(number: usize) -> Vec<u8> {
     format!("{:-<200}", format!("report {number} ")).into_bytes()
@@ -176,47 +176,77 @@ fn a_chip_that_reads_as_erased_for_any_spell_may_refuse_reports_but_loses_none()
     }
 }
 
+/// Bug 2045. Its ring has been round, so the reports and the checkpoints are anywhere that they can be.
 #[test]
-fn a_chip_that_wakes_after_it_was_opened_is_not_written_over() {
-    let (mut chip, held) = used_chip(8);
-    chip.misread = Some(Misread::Blank(0..usize::MAX));
-    let (mut outbox, shared) = chip.boot();
-    shared.0.borrow_mut().misread = None;
+fn a_chip_that_misreads_throughout_a_boot_is_not_taken_for_blank_and_loses_nothing() {
+    for (sectors, earlier) in [4, 5, 12]
+        .into_iter()
+        .flat_map(|it| (0..40).map(move |n| (it, 5 * n)))
+    {
+        let (mut outbox, shared) = Chip::new(sectors, 8).boot();
+        for _ in 0..earlier {
+            outbox.push(&[7; 200]).unwrap();
+            outbox.release(1, Position::default()).unwrap();
+        }
+        outbox.number_from(Position::default()).unwrap();
+        while outbox.push(&report(outbox.len())).is_ok() {}
+        assert!(
+            outbox.len() > 9 * (sectors as usize - 4),
+            "{sectors} {earlier}"
+        );
+        for byte in [0, 0x5a, 0xff] {
+            let shared = shared.copy().powered();
+            shared.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, byte));
+            (0..3).for_each(|_| assert!(FlashOutbox::open(shared.clone(), &OWNER).is_err()));
 
-    assert!(matches!(
-        outbox.push(b"north"),
-        Err(PushError::Storage(FlashError::Unsteady))
-    ));
-    assert!(Contents::of(&shared.copy().boot().0) == held);
+            let found = Contents::of(&shared.copy().boot().0);
+            assert!(found == Contents::of(&outbox), "{sectors} {earlier} {byte}");
+        }
+    }
 }
 
-/// How many sectors lose reports if the chip misreads from a boot through several pushes.
-fn sectors_lost_to_a_spell_from_a_boot(byte: u8) -> usize {
-    let (mut outbox, shared) = Chip::new(12, 8).boot();
-    let held = Vec::from_iter((0..).map(report).take_while(|it| outbox.push(it).is_ok()));
-    let mut chip = shared.copy();
-    chip.misread = Some(Misread::Spell(0..usize::MAX, byte));
-    let (mut outbox, shared) = chip.boot();
-    (0..3).for_each(|_| assert!(outbox.push(b"north").is_err()));
-    shared.0.borrow_mut().misread = None;
-    let _ = outbox.push(b"south");
+/// Bug 3007.
+#[test]
+fn a_chip_that_erases_but_takes_no_write_keeps_its_last_checkpoint() {
+    for (sectors, reports, earlier) in (0..16).flat_map(|it| [(4, 0, it), (4, 18, it), (8, 3, it)])
+    {
+        let (mut outbox, shared) = Chip::new(sectors, 8).boot();
+        (0..=earlier).for_each(|_| outbox.number_from(Position::default()).unwrap());
+        (0..reports).for_each(|it| outbox.push(&report(it)).unwrap());
+        let held = Contents::of(&outbox);
+        shared.0.borrow_mut().refuses_writes = true;
+        (0..3).for_each(|_| assert!(outbox.number_from(Position::default()).is_err()));
 
-    let found = Contents::of(&shared.copy().boot().0).reports;
-    let lost = held.iter().filter(|it| !found.contains(&Some(it.to_vec())));
-    std::collections::BTreeSet::from_iter(lost.map(|it| chip.find(it) / 2048)).len()
+        assert!(
+            Contents::of(&shared.copy().boot().0) == held,
+            "{sectors} {reports} {earlier}"
+        );
+    }
 }
 
-/// Bug 2045. The other sector that is staked has a checkpoint.
 #[test]
-fn a_chip_that_misreads_from_a_boot_through_a_push_erases_only_the_sectors_that_are_staked() {
-    for byte in [0, 0x5a, 0xff] {
-        assert!(sectors_lost_to_a_spell_from_a_boot(byte) <= 1);
+fn a_full_flash_still_takes_checkpoints_when_the_sector_of_either_dies() {
+    for (sectors, nth, earlier) in
+        (0..16).flat_map(|it| [(4, 0, it), (4, 1, it), (5, 0, it), (5, 1, it)])
+    {
+        let (mut outbox, shared) = Chip::new(sectors, 8).boot();
+        (0..earlier).for_each(|_| outbox.number_from(Position::default()).unwrap());
+        while outbox.push(&report(0)).is_ok() {}
+        let bytes = shared.copy().bytes;
+        let mut mirrors = (0..bytes.len()).step_by(2048).filter(|at| bytes[*at] == 4);
+        let dead = mirrors.nth(nth).unwrap();
+        (shared.0.borrow_mut().stuck).extend((dead..dead + 2048).step_by(16).map(|at| (at, 0xff)));
+
+        // Four sectors have no spare, but only a reserve.
+        let count = if sectors == 4 { 3 } else { 30 };
+        let is_written = (0..count).all(|_| outbox.number_from(Position::default()).is_ok());
+        assert!(is_written, "{sectors} {nth} {earlier}");
     }
 }
 
 /// Bug 2240.
 #[test]
-fn so_does_one_that_misreads_only_some_bits() {
+fn a_chip_that_misreads_only_some_bits_from_a_boot_loses_no_report() {
     let mut wrong = Vec::new();
     for (length, ends_at_boot) in [
         (6, false),
@@ -233,20 +263,19 @@ fn so_does_one_that_misreads_only_some_bits() {
         for misread in Misread::partial() {
             let shared = chip.powered();
             shared.0.borrow_mut().misread = Some(misread.clone());
-            let Ok(mut outbox) = FlashOutbox::open(shared.clone(), &OWNER) else {
-                continue;
-            };
-            if !ends_at_boot {
-                (0..3).for_each(|_| drop(outbox.push(b"north")));
+            if let Ok(mut outbox) = FlashOutbox::open(shared.clone(), &OWNER) {
+                if !ends_at_boot {
+                    (0..3).for_each(|_| drop(outbox.push(b"north")));
+                }
+                shared.0.borrow_mut().misread = None;
+                let _ = outbox.push(b"south");
             }
-            shared.0.borrow_mut().misread = None;
-            let _ = outbox.push(b"south");
 
             let found = Contents::of(&shared.copy().boot().0).reports;
             let lost = held.iter().filter(|it| !found.contains(&Some(it.to_vec())));
             let sectors =
                 std::collections::BTreeSet::from_iter(lost.map(|it| chip.find(it) / 2048));
-            if sectors.len() > usize::from(!ends_at_boot) {
+            if !sectors.is_empty() {
                 wrong.push(format!("{length} {ends_at_boot} {misread:?}: {sectors:?}"));
             }
         }
@@ -286,30 +315,24 @@ fn a_new_chip_works_with_one_bit_stuck_in_every_page_of_those_sectors() {
 fn a_worn_chip_whose_only_sectors_without_reports_are_dead_still_takes_reports() {
     let (mut outbox, shared) = Chip::new(8, 8).boot();
     outbox.number_from(Position::default()).unwrap();
-    (0..48).for_each(|it| outbox.push(&report(it)).unwrap());
-    outbox.release(48, Position::default()).unwrap();
+    (0..40).for_each(|it| outbox.push(&report(it)).unwrap());
+    outbox.release(40, Position::default()).unwrap();
     let mut chip = shared.copy();
-    for at in Vec::from_iter((0..48).map(|it| chip.find(&report(it)))) {
+    for at in Vec::from_iter((0..40).map(|it| chip.find(&report(it)))) {
         chip.bytes[at] ^= 1;
     }
-    chip.wipe(0..2 * 2048, 0);
-    chip.stuck.extend((0..2 * 2048).map(|at| (at, 0xff)));
+    let has_reports = Vec::from_iter(chip.bytes.chunks(2048).map(|it| it[0] == 3));
+    for sector in (0..8).filter(|it| !has_reports[*it]) {
+        let dead = 2048 * sector..2048 * (sector + 1);
+        chip.wipe(dead.clone(), 0);
+        chip.stuck.extend(dead.map(|at| (at, 0xff)));
+    }
 
     let (mut outbox, shared) = chip.boot();
     outbox.push(b"north").unwrap();
 
     let found = Contents::of(&shared.copy().boot().0).reports;
     assert_eq!(found, [Some(b"north".to_vec())]);
-}
-
-#[test]
-#[should_panic = "reports were erased"]
-fn known_issue_2045_nor_does_it_erase_those() {
-    assert_eq!(
-        sectors_lost_to_a_spell_from_a_boot(0),
-        0,
-        "reports were erased"
-    );
 }
 
 #[test]

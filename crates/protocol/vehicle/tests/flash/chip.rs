@@ -27,6 +27,8 @@ pub struct Chip {
     pub misread: Option<Misread>,
     /// It ignores writes and erasures.
     pub is_locked: bool,
+    /// It ignores writes, but erases.
+    pub refuses_writes: bool,
     /// How many reads there have been since it booted.
     pub reads: usize,
 }
@@ -102,6 +104,7 @@ impl Chip {
             stuck: Vec::new(),
             misread: None,
             is_locked: false,
+            refuses_writes: false,
             reads: 0,
         }
     }
@@ -197,6 +200,9 @@ impl Flash for Shared {
         let unit = chip.geometry.write_bytes as usize;
         assert!(address.is_multiple_of(unit) && bytes.len().is_multiple_of(unit));
         assert_eq!(address / 2048, (address + bytes.len() - 1) / 2048);
+        if chip.refuses_writes {
+            return;
+        }
         for (at, byte) in (address..).zip(bytes) {
             let mask = chip.draw_power();
             assert!(
@@ -225,6 +231,7 @@ impl Shared {
         Chip {
             misread: None,
             is_locked: false,
+            refuses_writes: false,
             ..self.0.borrow().clone()
         }
     }

@@ -1,4 +1,4 @@
-//! The dates that follow reports, through the faults that the reports survive.
+//! The dates of reports, through the faults that the reports survive.
 
 use wrenfield_vehicle::Outbox;
 
@@ -41,28 +41,23 @@ fn no_one_wrong_bit_costs_a_report_or_its_date() {
 
 #[test]
 fn the_last_dated_report_is_found_on_every_lap_and_past_holes() {
-    for is_urgent in [false, true] {
-        let (mut outbox, chip) = Chip::new(6, 8).boot();
-        if is_urgent {
-            outbox.on_made_urgent();
+    let (mut outbox, chip) = Chip::new(6, 8).boot();
+    for nth in 1..200_u8 {
+        let made = u32::from(nth) * u32::from(nth % 23 < 5);
+        outbox.push_dated(&[nth; 200], made).unwrap();
+        if outbox.len() > 12 {
+            outbox.release(1, Default::default()).unwrap();
         }
-        for nth in 1..200_u8 {
-            let made = u32::from(nth) * u32::from(nth % 23 < 5);
-            outbox.push_dated(&[nth; 200], made).unwrap();
-            if outbox.len() > 12 {
-                outbox.release(1, Default::default()).unwrap();
-            }
-            let mut holed = chip.copy();
-            let at = holed.find(&[nth; 200]);
-            holed.wipe(at..at + 9, 0);
+        let mut holed = chip.copy();
+        let at = holed.find(&[nth; 200]);
+        holed.wipe(at..at + 9, 0);
 
-            let latest = [u32::MAX, u32::from(nth).saturating_sub(3)];
-            for (outbox, latest) in [&outbox, &holed.boot().0].into_iter().zip(latest) {
-                let dated = |index| outbox.with_dated_report(index, |_, made| (index, made));
-                let mut all = (0..outbox.len()).filter_map(dated);
-                let last = all.rfind(|it| (1..=latest).contains(&it.1));
-                assert_eq!(outbox.last_dated(latest), last, "{nth}");
-            }
+        let latest = [u32::MAX, u32::from(nth).saturating_sub(3)];
+        for (outbox, latest) in [&outbox, &holed.boot().0].into_iter().zip(latest) {
+            let dated = |index| outbox.with_dated_report(index, |_, made| (index, made));
+            let mut all = (0..outbox.len()).filter_map(dated);
+            let last = all.rfind(|it| (1..=latest).contains(&it.1));
+            assert_eq!(outbox.last_dated(latest), last, "{nth}");
         }
     }
 }
@@ -94,9 +89,8 @@ fn a_push_that_a_power_cut_ends_leaves_no_wrong_date_and_costs_no_other_report()
             let (mut outbox, chip) = chip.copy().boot();
             outbox.push_dated(&next.0, next.1).unwrap();
 
-            let mut found = held(&chip.copy().boot().0);
+            let found = held(&chip.copy().boot().0);
             if found != reports {
-                found.retain(|it| *it != (cut.0.clone(), 0));
                 assert!(
                     !is_taken && found.iter().eq(before.iter().chain([next])),
                     "{power}"

@@ -1,5 +1,7 @@
 //! The power is cut at every byte that the outbox writes or erases.
 
+use std::ops::Range;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wrenfield_vehicle::{FlashError, FlashOutbox, Outbox, Position, PushError};
@@ -11,68 +13,80 @@ use crate::{
 
 #[test]
 fn a_power_cut_at_any_byte_loses_nothing_that_was_taken_and_leaves_the_outbox_working() {
-    for (write_bytes, lengths) in [(1, 1..400), (8, 1..1025), (32, 1..400)] {
-        let mut rng = ChaCha8Rng::seed_from_u64(write_bytes.into());
-        let (mut chip, mut cuts) = (Chip::new(5, write_bytes), 0);
-        let first = [
-            Step::Push(vec![0xff; 255]),
-            Step::Number(Position::default()),
-        ];
-        let steps = Vec::from_iter(
-            first
-                .into_iter()
-                .chain((0..150).map(|_| draw_step(&mut rng, lengths.clone()))),
-        );
-        for step in &steps {
-            let (before, mut outcomes) = (Contents::of(&chip.boot().0), Vec::new());
-            for power in 1.. {
-                let (mut outbox, shared) = chip.boot();
-                shared.0.borrow_mut().power = power;
-                let taken = take(step, &mut outbox, &before);
-                let left = shared.0.borrow().clone();
+    cut_at_every_byte(1, 1..400);
+}
 
-                let (mut rebooted, rebooted_chip) = left.boot();
-                let found = Contents::of(&rebooted);
-                let is_allowed = match &taken {
-                    Some(after) => found.leads_to(after),
-                    None => before
-                        .after_failing(step)
-                        .iter()
-                        .any(|it| found.leads_to(it)),
-                };
-                assert!(is_allowed, "after a cut at byte {power}");
-                // Whatever the cut left behind must neither be written over nor come back.
-                for step in [Step::Key(1), Step::Push(b"after the cut".to_vec())] {
-                    let held = Contents::of(&rebooted);
-                    let expected = take(&step, &mut rebooted, &held).unwrap_or(held);
-                    assert!(
-                        Contents::of(&rebooted_chip.0.borrow().boot().0) == expected,
-                        "after a cut at byte {power}"
-                    );
-                }
+#[test]
+fn so_it_does_with_writes_of_8_bytes() {
+    cut_at_every_byte(8, 1..1025);
+}
 
-                cuts += 1;
-                let is_uncut = left.power > 1;
-                if is_uncut || rng.random_ratio(1, power as u32) {
-                    outcomes.push(left);
-                }
-                if is_uncut {
-                    break;
-                }
+#[test]
+fn so_it_does_with_writes_of_32_bytes() {
+    cut_at_every_byte(32, 1..400);
+}
+
+fn cut_at_every_byte(write_bytes: u32, lengths: Range<usize>) {
+    let mut rng = ChaCha8Rng::seed_from_u64(write_bytes.into());
+    let (mut chip, mut cuts) = (Chip::new(5, write_bytes), 0);
+    let first = [
+        Step::Push(vec![0xff; 255]),
+        Step::Number(Position::default()),
+    ];
+    let steps = Vec::from_iter(
+        first
+            .into_iter()
+            .chain((0..150).map(|_| draw_step(&mut rng, lengths.clone()))),
+    );
+    for step in &steps {
+        let (before, mut outcomes) = (Contents::of(&chip.boot().0), Vec::new());
+        for power in 1.. {
+            let (mut outbox, shared) = chip.boot();
+            shared.0.borrow_mut().power = power;
+            let taken = take(step, &mut outbox, &before);
+            let left = shared.0.borrow().clone();
+
+            let (mut rebooted, rebooted_chip) = left.boot();
+            let found = Contents::of(&rebooted);
+            let is_allowed = match &taken {
+                Some(after) => found.leads_to(after),
+                None => before
+                    .after_failing(step)
+                    .iter()
+                    .any(|it| found.leads_to(it)),
+            };
+            assert!(is_allowed, "after a cut at byte {power}");
+            // Whatever the cut left behind must neither be written over nor come back.
+            for step in [Step::Key(1), Step::Push(b"after the cut".to_vec())] {
+                let held = Contents::of(&rebooted);
+                let expected = take(&step, &mut rebooted, &held).unwrap_or(held);
+                assert!(
+                    Contents::of(&rebooted_chip.0.borrow().boot().0) == expected,
+                    "after a cut at byte {power}"
+                );
             }
-            // One step in four goes on from a cut, so that their damage adds up.
-            let is_cut = before.position.is_some() && rng.random_ratio(1, 4);
-            chip = outcomes.swap_remove(if is_cut {
-                rng.random_range(0..outcomes.len())
-            } else {
-                outcomes.len() - 1
-            });
+
+            cuts += 1;
+            let is_uncut = left.power > 1;
+            if is_uncut || rng.random_ratio(1, power as u32) {
+                outcomes.push(left);
+            }
+            if is_uncut {
+                break;
+            }
         }
-        assert!(
-            cuts > 20_000,
-            "the ring must have gone round several times, but only {cuts} bytes changed"
-        );
+        // One step in four goes on from a cut, so that their damage adds up.
+        let is_cut = before.position.is_some() && rng.random_ratio(1, 4);
+        chip = outcomes.swap_remove(if is_cut {
+            rng.random_range(0..outcomes.len())
+        } else {
+            outcomes.len() - 1
+        });
     }
+    assert!(
+        cuts > 20_000,
+        "the ring must have gone round several times, but only {cuts} bytes changed"
+    );
 }
 
 #[test]

@@ -198,16 +198,29 @@ fn undated_reports_that_follow_a_power_cut_in_an_urgent_push_are_newer() {
     }
 }
 
+/// Bug 2351.
 #[test]
-#[should_panic = "older"]
-fn known_issue_2351_those_that_came_before_it_are_not() {
-    let mut tracker = with_an_undated_backlog();
-    tracker.chips[1].0.borrow_mut().power = 100;
-    (tracker.vehicle.push_urgent(b"alarm", tracker.now)).unwrap();
-    tracker.reboot();
-    (0..100).for_each(|_| tracker.step(0.0));
-    assert!(tracker.group.session.saved.contains(&b"alarm".to_vec()));
-    assert!(tracker.newest() == b"alarm", "an older one is the newest");
+fn those_that_came_before_it_are_not() {
+    for (power, is_second) in (2..1000)
+        .step_by(13)
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut tracker = with_an_undated_backlog();
+        if is_second {
+            (tracker.vehicle.push_urgent(b"first", tracker.now)).unwrap();
+            tracker.vehicle.push(&[13; 900]).unwrap();
+        }
+        tracker.chips[1].0.borrow_mut().power = power;
+        let _ = tracker.vehicle.push_urgent(b"alarm", tracker.now);
+        tracker.reboot();
+        (0..100).for_each(|_| tracker.step(0.0));
+        let is_saved = tracker.group.session.saved.contains(&b"alarm".to_vec());
+        assert!(is_saved || power < 100, "{power}");
+        assert!(
+            !is_saved || tracker.newest() == b"alarm",
+            "{power} {is_second}"
+        );
+    }
 }
 
 /// Bug 2381.
@@ -275,21 +288,24 @@ fn so_it_is_if_the_ordinary_flash_takes_no_write_from_an_urgent_reports_ack_unti
     }
 }
 
+/// Bug 1043.
 #[test]
-#[should_panic = "renumbered"]
-fn known_issue_1043_so_it_is_if_the_ordinary_flash_takes_no_write_through_two_urgent_reports() {
-    let mut tracker = Tracker::new(2);
-    tracker.push(false);
-    (0..20).for_each(|_| tracker.step(0.0));
-    tracker.chips[0].0.borrow_mut().is_locked = true;
-    for _ in 0..2 {
-        tracker.push(true);
-        (0..100).for_each(|_| tracker.step(0.0));
-    }
-    assert_eq!(tracker.vehicle.pending(), 0);
+fn so_it_is_if_the_ordinary_flash_takes_no_write_through_several_urgent_reports() {
+    for (urgent, ordinary) in (2..5).flat_map(|it| [(it, 0), (it, 5)]) {
+        let mut tracker = Tracker::new(2);
+        tracker.push(false);
+        (0..20).for_each(|_| tracker.step(0.0));
+        (0..ordinary).for_each(|_| tracker.push(false));
+        tracker.chips[0].0.borrow_mut().is_locked = true;
+        for _ in 0..urgent {
+            tracker.push(true);
+            (0..100).for_each(|_| tracker.step(0.0));
+        }
+        assert_eq!(tracker.vehicle.pending(), 0);
 
-    tracker.reboot();
-    tracker.push(false);
-    (0..100).for_each(|_| tracker.step(0.0));
-    assert!(!tracker.was_renumbered, "renumbered");
+        tracker.reboot();
+        tracker.push(false);
+        (0..100).for_each(|_| tracker.step(0.0));
+        assert!(!tracker.was_renumbered && tracker.is_all_saved_once());
+    }
 }

@@ -1,11 +1,11 @@
 //! The inbox against a server that offers whatever it likes, on flash that loses its power.
 
-use std::{collections::HashSet, ops::RangeInclusive, time::Duration};
+use std::{collections::HashSet, time::Duration};
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::{Command, CommandId, Envelope, Handled, MAX_DATAGRAM_BYTES, RootKey, SessionId};
-use wrenfield_vehicle::{FlashStore, Inbox, InboxRecord, MemoryOutbox, Vehicle};
+use wrenfield_vehicle::{FlashError, FlashStore, Inbox, InboxRecord, MemoryOutbox, Vehicle};
 
 use crate::{
     chip::{Chip, Misread, Shared},
@@ -67,7 +67,7 @@ impl Bench {
     fn new(seed: u64) -> Self {
         let mut group = Group::new(seed, HOUR);
         let vehicle = Vehicle::new(group.enroll(), MemoryOutbox::new(1));
-        let chip = Chip::new(4, 8).powered();
+        let chip = Chip::new(6, 8).powered();
         Self {
             inbox: Inbox::open(FlashStore::new(chip.clone()).unwrap(), vehicle.session()).unwrap(),
             group,
@@ -216,7 +216,7 @@ fn after_a_command(sectors: u32, has_told: bool) -> (Bench, Vec<u8>) {
 /// Bug 904.
 #[test]
 fn no_wrong_bit_or_ruined_sector_has_a_finished_command_handed_over_again() {
-    for (sectors, has_told) in [(4, false), (4, true), (6, false), (6, true)] {
+    for (sectors, has_told) in [(6, false), (6, true), (8, false), (8, true)] {
         let (mut bench, envelope) = after_a_command(sectors, has_told);
         let sound = bench.chip.copy();
         for at in (0..sound.bytes.len()).step_by(61) {
@@ -237,7 +237,7 @@ fn no_wrong_bit_or_ruined_sector_has_a_finished_command_handed_over_again() {
 /// Bug 904.
 #[test]
 fn no_spell_of_reading_as_erased_has_a_finished_command_handed_over_again() {
-    for (sectors, has_told) in [(4, false), (4, true), (6, false), (6, true)] {
+    for (sectors, has_told) in [(6, false), (6, true), (8, false), (8, true)] {
         let (mut bench, envelope) = after_a_command(sectors, has_told);
         let sound = bench.chip.copy();
         let firsts = (0..100).step_by(5);
@@ -261,9 +261,9 @@ fn no_spell_of_reading_as_erased_has_a_finished_command_handed_over_again() {
     }
 }
 
-/// Inboxes of two to five slots that have yet to finish the command in the envelope, at each place in their rings.
+/// Inboxes of three to five slots that have yet to finish the command in the envelope, at each place in their rings.
 fn with_an_open_command() -> impl Iterator<Item = (Bench, Vec<u8>)> {
-    let lives = (2..=5).flat_map(|slots| (0..=slots as u8).map(move |earlier| (slots, earlier)));
+    let lives = (3..=5).flat_map(|slots| (0..=slots as u8).map(move |earlier| (slots, earlier)));
     lives.map(|(slots, earlier)| {
         let mut bench = Bench::new(8);
         bench.chip = Chip::new(2 * slots, 8).powered();
@@ -393,19 +393,13 @@ fn high_in_every_page(bit: u8) -> Misread {
 
 /// Bug 2400.
 #[test]
-fn no_spell_that_sets_an_upper_bit_of_every_page_repeats_a_finished_command() {
-    check_a_boot_with_each(&Vec::from_iter((3..8).map(high_in_every_page)));
+fn no_spell_that_sets_a_bit_of_every_page_repeats_a_finished_command() {
+    check_a_boot_with_each(&Vec::from_iter((0..8).map(high_in_every_page)));
 }
 
 #[test]
-#[should_panic = "forgotten after"]
-fn known_issue_2400_nor_does_one_that_sets_the_lowest() {
-    check_a_boot_with_each(&[high_in_every_page(0)]);
-}
-
-#[test]
-fn a_new_inbox_works_with_worn_cells_in_its_only_exposed_slot() {
-    let (mut bench, mut chip) = (Bench::new(8), Chip::new(6, 8));
+fn a_new_inbox_of_four_slots_works_with_worn_cells_in_its_first() {
+    let (mut bench, mut chip) = (Bench::new(8), Chip::new(8, 8));
     chip.stuck
         .extend((0..1500).step_by(20).map(|at| (at, 0xff)));
     bench.chip = chip.powered();
@@ -427,43 +421,25 @@ fn takes_a_command(sectors: u32, stuck: impl Iterator<Item = (usize, u8)>) -> bo
     bench.offer(&envelope) == Some(Handled::Received)
 }
 
+/// Bugs 2350 and 2380. With three slots, a first one that fails cannot be told from a chip that misreads.
 #[test]
-fn a_new_inbox_works_with_a_dead_second_sector_in_its_only_exposed_slot() {
-    assert!(takes_a_command(6, (2048..4096).map(|at| (at, 0xff))));
-}
-
-#[test]
-#[should_panic = "refused"]
-fn known_issue_2350_so_it_does_with_a_dead_first_sector() {
-    let dead = (0..2048).map(|at| (at, 0xff));
-    assert!(takes_a_command(6, dead), "refused");
-}
-
-#[test]
-#[should_panic = "refused"]
-fn known_issue_2350_so_it_does_with_a_bad_bit_line() {
-    for bit in 0..8 {
-        let line = (0..4096).step_by(256).map(|at| (at, 1 << bit));
-        assert!(takes_a_command(6, line), "refused with bit {bit}");
+fn a_new_inbox_with_a_bad_first_slot_takes_commands_if_it_has_four_and_otherwise_refuses_them() {
+    let dead = [0..2048, 2048..4096, 0..4096].map(|it| Vec::from_iter(it.map(|at| (at, 0xff))));
+    let lines = (0..8).map(|bit| Vec::from_iter((0..4096).step_by(256).map(|at| (at, 1 << bit))));
+    for stuck in dead.into_iter().chain(lines) {
+        let takes = [6, 8].map(|sectors| takes_a_command(sectors, stuck.iter().copied()));
+        assert_eq!(takes, [false, true], "{:?}", stuck[0]);
     }
 }
 
-#[test]
-#[should_panic = "refused"]
-fn known_issue_2380_so_it_does_if_all_of_that_slot_is_dead() {
-    let dead = (0..4096).map(|at| (at, 0xff));
-    assert!(takes_a_command(6, dead), "refused");
-}
-
 /// The power fails at any point in the saves that follow a finished command, and the next boot is in a spell.
-fn check_a_power_cut_and_then_a_spell(slots: RangeInclusive<usize>) {
+/// Bug 1609.
+#[test]
+fn three_slots_outlast_a_power_cut_and_then_a_spell() {
     let bytes_a_save = InboxRecord::BYTES.next_multiple_of(2048) + InboxRecord::BYTES;
     for (mut bench, envelope) in with_an_open_command() {
         bench.inbox.finish(b"done").unwrap();
         let (sound, next) = (bench.chip.copy(), bench.sign(command(99, 1, b"next")));
-        if !slots.contains(&(sound.bytes.len() / 4096)) {
-            continue;
-        }
         for power in (1000..6 * bytes_a_save).step_by(bytes_a_save / 3) {
             bench.chip = sound.powered();
             bench.reboot();
@@ -491,14 +467,39 @@ fn check_a_power_cut_and_then_a_spell(slots: RangeInclusive<usize>) {
 
 /// Bug 1609.
 #[test]
-fn three_slots_outlast_a_power_cut_and_then_a_spell() {
-    check_a_power_cut_and_then_a_spell(3..=5);
-}
+fn two_slots_are_refused_while_they_show_no_record_and_go_on_working_if_they_have_one() {
+    let (mut bench, first) = after_a_command(6, false);
+    let (session, mut chip) = (bench.vehicle.session(), Chip::new(4, 8));
+    let open = |chip| Inbox::open(FlashStore::new(chip).unwrap(), session).err();
+    assert_eq!(open(chip.powered()), Some(FlashError::Geometry));
+    chip.bytes.copy_from_slice(&bench.chip.copy().bytes[..8192]);
 
-#[test]
-#[should_panic(expected = "it was handed over again")]
-fn known_issue_1609_two_slots_outlast_a_power_cut_and_then_a_spell() {
-    check_a_power_cut_and_then_a_spell(2..=2);
+    let bytes_a_save = InboxRecord::BYTES.next_multiple_of(2048) + InboxRecord::BYTES;
+    let next = bench.sign(command(2, 1, b"next"));
+    for power in (1000..6 * bytes_a_save).step_by(bytes_a_save / 3) {
+        bench.chip = chip.powered();
+        bench.reboot();
+        bench.chip.0.borrow_mut().power = power;
+        bench.run(&[]);
+        let is_finished =
+            bench.offer(&next) == Some(Handled::Received) && bench.inbox.finish(b"").is_ok();
+
+        bench.chip = bench.chip.copy().powered();
+        bench.chip.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, 0xff));
+        assert_eq!(open(bench.chip.clone()), Some(FlashError::Geometry));
+        bench.chip.0.borrow_mut().misread = None;
+        bench.reboot();
+
+        if !is_finished && bench.inbox.command().is_none() {
+            (0..2).any(|_| bench.offer(&next) == Some(Handled::Received));
+        }
+        assert_eq!(bench.inbox.command().is_none(), is_finished, "at {power}");
+        if !is_finished {
+            bench.inbox.finish(b"").unwrap();
+        }
+        assert_eq!(bench.run(&[]), Some(Handled::Done));
+        assert_eq!(bench.offer(&first), Some(Handled::Repeat));
+    }
 }
 
 /// Bug 1765.

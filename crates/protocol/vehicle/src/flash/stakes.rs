@@ -1,0 +1,38 @@
+//! Flash that shows no checkpoint may be new, or may be misreading. Only a write can tell, and a chip that misreads may
+//! still erase. So the write goes to a *stake*: a sector that the ring of reports never uses.
+//!
+//! The first sector is one, and may hold one of the two checkpoints. With five sectors or more the middle one is another,
+//! for when the first is dead. It is also the *spare*, which takes the place of a checkpoint's sector that dies in a full flash.
+
+use super::{Flash, FlashError, reading, record::Records, scan::Scan};
+
+impl<F: Flash> Records<F> {
+    pub fn is_stake(&self, sector: u32) -> bool {
+        sector == 0 && self.flash.can_misread() || self.spare() == Some(sector)
+    }
+
+    pub fn spare(&self) -> Option<u32> {
+        (self.geometry.sectors > 4).then_some(self.geometry.sectors / 2)
+    }
+
+    /// Fails unless the chip reads back what is written to it. `scan` found no checkpoint.
+    pub fn prove_that_it_answers(&mut self, scan: &Scan) -> Result<(), FlashError> {
+        // A worn chip may have no other sector left than one whose reports a mark has released. The head's may have that mark.
+        let is_spent = |it: &u32| {
+            *it != scan.head.sector
+                && self.has_reports_from(0, *it)
+                && !self.has_reports_from(scan.state.front, *it)
+        };
+        let spent = (0..self.geometry.sectors).find(is_spent);
+        // Earlier releases put reports in the stakes too.
+        let stakes =
+            [Some(0), self.spare()].map(|it| it.filter(|it| !self.has_reports_from(0, *it)));
+        let mut sectors = stakes.into_iter().chain([spent]).flatten();
+        let answers = sectors.any(|sector| {
+            let answers = reading::answers(&mut self.flash, sector * self.geometry.sector_bytes);
+            self.failed_writes = self.failed_writes.saturating_add((!answers).into());
+            answers
+        });
+        answers.then_some(()).ok_or(FlashError::NotWritten)
+    }
+}
