@@ -215,11 +215,9 @@ fn a_child_that_was_down_asks_its_parent_before_it_vouches_for_a_held_report() {
     assert_eq!(world.readable(HOLDER), [2]);
 }
 
-#[test]
-#[should_panic(expected = "holds other bytes")]
-fn known_issue_1344_a_leader_that_is_cut_off_from_its_parent_vouches_for_no_held_report() {
-    let (mut world, child, parent) = split_and_lose(5);
-    let cut_off = most_of(&world, parent, child);
+/// Parts its voters from all the other servers, for [`LIMIT`].
+fn cut_off(world: &mut World, parent: LogId, child: LogId) {
+    let cut_off = most_of(world, parent, child);
     let mut others = world.servers();
     others.retain(|it| !cut_off.contains(it));
     world.inflict(Fault::Partition {
@@ -229,7 +227,36 @@ fn known_issue_1344_a_leader_that_is_cut_off_from_its_parent_vouches_for_no_held
         one_way: false,
         stalls: true,
     });
-    begin_to_give_up(&mut world);
+}
 
+/// Bug 1344.
+#[test]
+fn a_leader_that_is_cut_off_from_its_parent_vouches_for_no_held_report() {
+    for seed in 5..8 {
+        let (mut world, child, parent) = split_and_lose(seed);
+        cut_off(&mut world, parent, child);
+        begin_to_give_up(&mut world);
+
+        wake_the_holder(&mut world, child);
+        world.run_for(LIMIT * 2);
+
+        assert_eq!(world.readable(HOLDER), [2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_vehicle_that_has_reported_since_the_split_is_served_while_the_parent_is_cut_off() {
+    let mut world = archiving_on(8, 6);
+    let parent = LogId::Shard(world.shard_of(HOLDER));
+    split(&mut world);
+    world.run_until_whole(LIMIT);
+    wake_all(&mut world);
+    let child = LogId::Shard(world.shard_of(HOLDER));
+    cut_off(&mut world, parent, child);
+    world.run_for(Duration::from_secs(20));
+
+    world.push_reports(HOLDER, 1);
     wake_the_holder(&mut world, child);
+
+    assert_eq!(world.acked(HOLDER), 3);
 }

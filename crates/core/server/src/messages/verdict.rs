@@ -127,6 +127,16 @@ impl<'a> Forwarded<'a> {
         }
     }
 
+    /// The number of its first report, in a session that has saved those before `next`.
+    pub fn first_seq(&self, next: u64) -> Option<u64> {
+        match self {
+            Self::Packet { packet, .. } | Self::Opening { packet, .. } => {
+                (packet.first.nearest(next)).filter(|_| !packet.reports.0.is_empty())
+            }
+            Self::Mail { .. } | Self::Hello { .. } => None,
+        }
+    }
+
     pub fn acknowledged(&self) -> Option<&Position> {
         match self {
             Self::Opening { acknowledged, .. } => Some(acknowledged),

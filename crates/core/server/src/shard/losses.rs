@@ -6,8 +6,8 @@
 //! An unsafe recovery gives parts up only once it has every holder's inventory, and vehicles are retrying all that time. So a
 //! shard that has lost three servers first *takes stock* of what it and its ancestors have left.
 //!
-//! A child that had no leader has been told nothing. So each new leader asks its parent, and until the answer comes it vouches
-//! for no session whose last report is an ancestor's.
+//! A child that had no leader, or is cut off, has been told nothing. So its leader keeps asking its parent, and vouches for
+//! an ancestor's reports only while it has a recent answer.
 
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ use crate::{
 };
 
 const TELL_EVERY: Duration = Duration::from_millis(500);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// How long a parent's answer stands. It outlasts the election of a new leader there, so a failover holds up no vehicle.
+const ANSWER_STANDS_FOR: Duration = Duration::from_secs(5);
 /// After this, whatever a silent holder or ancestor may have is taken to be lost. That costs only repeated reports.
 const TAKE_STOCK_WITHIN: Duration = Duration::from_secs(5);
 
@@ -42,8 +45,8 @@ pub(super) struct Losses {
     noted_by: Vec<ShardId>,
     tell_at: Duration,
     stock: Stock,
-    /// It has had its parent's answer or handover.
-    may_vouch_for_ancestors: bool,
+    /// From its parent's last answer, or its handover.
+    may_vouch_until: Duration,
     ask_at: Duration,
 }
 
@@ -91,26 +94,32 @@ impl Shard {
     }
 
     pub(super) fn awaits_parent(&self, cx: &Context) -> bool {
+        cx.now >= self.losses.may_vouch_until && self.depends_on_parent(cx)
+    }
+
+    fn depends_on_parent(&self, cx: &Context) -> bool {
         // One that has been given up may have forgotten its children.
         let can_answer = |it| {
             cx.layout().shards.contains_key(&it) && !cx.layout().has_given_up(LogId::Shard(it))
         };
-        !self.losses.may_vouch_for_ancestors
-            && self.state.inherited_until > GroupTime(0)
+        self.state.inherited_until > GroupTime(0)
             && cx.directory().group_version() >= GroupVersion::V3
             && (self.state.stage.parent()).is_some_and(can_answer)
     }
 
     pub(super) fn ask_parent_for_losses(&mut self, cx: &Context, rpc: &mut Rpc) {
-        self.losses.may_vouch_for_ancestors |= self.is_importing();
+        if self.is_importing() {
+            self.losses.may_vouch_until = cx.now + ANSWER_STANDS_FOR;
+        }
         let stock = &self.losses.stock;
         let is_for_stock = stock.begun_at.is_some() && !stock.is_taken && !stock.has_heard_parent;
         if let Some(parent) = self.state.stage.parent()
-            && (is_for_stock || self.awaits_parent(cx))
+            && (is_for_stock || self.depends_on_parent(cx))
             && cx.now >= self.losses.ask_at
             && cx.directory().group_version() >= GroupVersion::V3
         {
-            self.losses.ask_at = cx.now + TELL_EVERY;
+            let is_waiting = is_for_stock || self.awaits_parent(cx);
+            self.losses.ask_at = cx.now + if is_waiting { TELL_EVERY } else { ASK_EVERY };
             rpc.notify(cx, LogId::Shard(parent), Call::AskForLostParts(self.id));
         }
     }
@@ -203,7 +212,7 @@ impl Shard {
     ) {
         lost.add(Pieces::PARTS, reports_end..self.state.inherited_until);
         self.losses.stock.has_heard_parent = true;
-        self.losses.may_vouch_for_ancestors = true;
+        self.losses.may_vouch_until = cx.now + ANSWER_STANDS_FOR;
         self.losses.add(&lost);
         if let Some(parent) = self.state.stage.parent()
             && self

@@ -52,11 +52,19 @@ impl Leader {
             && self.doubts.get(&id) != Some(&Progress::Settled)
     }
 
+    /// Whether an answer could confirm an ancestor's report, of whose loss the shard may not have heard. That is the
+    /// session's last, or the first that the sender is `repeating`.
     #[inline]
-    pub(super) fn must_await_parent(&self, id: SessionId, view: &LeaderView<'_>) -> bool {
+    pub(super) fn must_await_parent(
+        &self,
+        id: SessionId,
+        repeating: impl FnOnce(u64) -> Option<u64>,
+        view: &LeaderView<'_>,
+    ) -> bool {
         view.awaits_parent && {
             let next = self.session(id, view).position.next;
-            next > 0 && next == view.index.inherited(id, view.memtable)
+            let first = repeating(next).into_iter().chain(next.checked_sub(1)).min();
+            first.is_some_and(|it| it < view.index.inherited(id, view.memtable))
         }
     }
 

@@ -88,7 +88,7 @@ impl Leader {
             // This gateway is not known to have written, so those reports may be a tracker's that only look alike.
             return PartOutcome::Conflict(session.position);
         } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id)
-            || self.must_await_parent(id, view)
+            || self.must_await_parent(id, |_| part.expected.map(|it| it.next), view)
         {
             return PartOutcome::NOT_NOW;
         }
@@ -186,7 +186,7 @@ impl Leader {
         let is_kept = is_its_last
             && !view.is_given_up
             && !self.is_in_doubt(id, session, view)
-            && !self.must_await_parent(id, view);
+            && !self.must_await_parent(id, |_| part.expected.map(|it| it.next), view);
         is_kept.then_some(end)
     }
 

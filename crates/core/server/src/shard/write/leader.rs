@@ -243,7 +243,14 @@ impl Leader {
                 // Its receiver has a false directory.
                 _ if !self.stage.accepts(forwarded.session()) => Err(Verdict::NO_LEADER),
                 _ if view.is_given_up => Err(Verdict::Revoked),
-                _ if self.must_await_parent(forwarded.session(), view) => Err(Verdict::NO_LEADER),
+                _ if self.must_await_parent(
+                    forwarded.session(),
+                    |it| forwarded.first_seq(it),
+                    view,
+                ) =>
+                {
+                    Err(Verdict::NO_LEADER)
+                }
                 _ if let Err(wait) = self.admit(&forwarded, view) => Err(Verdict::overloaded(wait)),
                 Forwarded::Hello {
                     session,
