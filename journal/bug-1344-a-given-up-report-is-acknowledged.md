@@ -1,6 +1,6 @@
 # Bug 1344: a report that has been given up is acknowledged
 
-Status: fixed in part, on group version 3. Found by a tester of the fix of bug 873.
+Status: fixed, on group version 3 and later. Found by a tester of the fix of bug 873.
 
 A van missed the ack of a saved report, and was parked. The store lost that object, and the operator gave it up with `unsafe-recover --history`. The group then proved to the van that the report was saved, and the van erased the only copy.
 
@@ -28,7 +28,16 @@ Until the answer comes, it refuses the sessions whose last report is an ancestor
 
 The first attempt waited for at most 5 s. It kept the report if the parent was silent for 2 s, and lost it if for 40 s.
 
-**Left.** A leader that has had its answer, and is then cut off from its parent, does not hear of a later loss. `unsafe-recover --history` does not end until it has.
-To have the parent wait before it gives anything up would save no report, since the bytes are gone by then.
+**A leader that was cut off** after it had had its answer did not hear of a later loss. So it now asks each second, and an answer stands for 5 s, which outlasts a failover of the parent. It also refuses a packet or a gateway's part that repeats an ancestor's report, whatever has been saved since.
+
+| Other option | Why not |
+|---|---|
+| Ask only when such a packet comes | Each parked vehicle's first report would wait for a refusal and a retry |
+| Refuse the hellos of every session that has an ancestor's report | Most of a shard's vehicles could not reconnect while a closed shard had no quorum |
+| Have the parent wait before it gives anything up | It would save no report, since the bytes are gone by then |
+
+It costs three small messages a second for each child. A van that has been silent since a split now waits whenever an ancestor has had no quorum for 5 s, and not only after a change of leader.
+
+**The limit.** The bytes are lost some time before any server knows, and no rule can stop the acks of that time. A cut-off child adds 5 s for each ancestor to it. It also still welcomes a van that has saved a later report and missed every ack since before the split. `unsafe-recover --history` does not end until every child has heard.
 
 **Tests.** The simulation's `held_reports.rs`, `sources/held_report_that_was_given_up.py`, and for gateways `sources/held_part_that_was_given_up.py`.

@@ -1,6 +1,6 @@
 # Bug 1720: after a restore from disks, the founding counts as a lost span
 
-Status: fixed, but for some groups that an earlier release founded. Found by the recorder, once its judge asked whether each lost span began too early.
+Status: fixed, but for some groups that an earlier release founded. That is a limit, and only [a refusal](flagging-what-nothing-can-know.md). Found by the recorder, once its judge asked whether each lost span began too early.
 
 A group that had never had a blackout was restored from all its disks. Each query with an end date and no start date was then refused, for a span of about 0.3 s at the group's founding, when no vehicle had been enrolled.
 It showed in three runs of three. No answer is wrong, and a query that starts after the founding is answered.
@@ -19,4 +19,4 @@ Two short fixes would turn a refusal into a short answer:
 
 **Left.** A real blackout, a new series, a recovery or 256 rekeys before the upgrade hide it, since the count does not say which change of era took a step. So does an earlier restore of such a group.
 
-**Tests.** `an_earlier_releases_founding_is_no_blackout`, `known_issue_1720_...`, `a_change_of_era_is_a_doubtful_blackout_only_if_its_leader_did_not_count_through_it` and `sources/founding_counts_as_a_lost_span.py`, which held in six runs of six. That is `manual`, since a race decides how the van's shard changes era. By reading, a new leader that had missed the first era would still leave a span.
+**Tests.** `an_earlier_releases_founding_is_no_blackout`, `a_blackout_before_the_upgrade_puts_the_founding_in_doubt_too`, `a_change_of_era_is_a_doubtful_blackout_only_if_its_leader_did_not_count_through_it` and `sources/founding_counts_as_a_lost_span.py`, which held in six runs of six. That is `manual`, since a race decides how the van's shard changes era. By reading, a new leader that had missed the first era would still leave a span.

@@ -1,6 +1,6 @@
 # Bug 603: a later disk costs the last entry of older snapshots
 
-Status: fixed wherever a source can tell. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
+Status: fixed wherever a source can tell. Any other last batch is [written out](reports-that-a-restore-leaves-behind.md). Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
 
 Snapshots of all five running servers have a shard's last report, which was acknowledged. The group runs on, compacts, and has a blackout.
 A restore from the snapshots and one later disk often lost that report. The command said that the disks lacked some reports, and reads that needed them were refused, so no answer was wrong. It cost at most the last batch of each shard.
@@ -35,4 +35,4 @@ The simulation's `last_batches.rs` changes the leader straight after the snapsho
 **What is left cannot be fixed.** Take one snapshot from group version 1 whose last batch is not known to be committed, and a later backup. In one history the batch was committed. In another it was overruled, and the vehicle restarted and sent other bytes under that number.
 The two backups differ only in the session's running hash, which cannot be checked without the reports that are lost. So a restore that keeps the batch in the first history gives wrong bytes in the second.
 If the vehicle has sent nothing since, that hash does prove the bytes. It is the same, though, if the batch was overruled and the next leader saved the retry. To keep the batch would then give the report a date that it never had.
-The same holds for a term that the state has forgotten. `known_issue_603_one_snapshot_from_before_the_upgrade_gives_its_last_batch` shows it.
+The same holds for a term that the state has forgotten.

@@ -1,6 +1,6 @@
 # Bug 650: with every clock slow at a restore, a read by date is short
 
-Status: fixed as far as anything can know. Such a read is refused or flagged, but not always refused. It was what [bug 278](bug-278-a-restore-shares-a-slow-clock-with-its-store.md) left.
+Status: a limit. Such a read is refused or [flagged](flagging-what-nothing-can-know.md), but not always refused. It was what [bug 278](bug-278-a-restore-shares-a-slow-clock-with-its-store.md) left.
 
 The operator's clock, the store's and the new servers' are all behind the lost group's. The lost span ends at the new servers' first entry, so a read of a later, lost report was answered with nothing, and no error.
 

@@ -1,6 +1,6 @@
 # Bug 806: one full disk stopped shards after a power cut
 
-Status: fixed for reboots, and open beside an empty disk. Found by a tester of the core.
+Status: fixed for reboots. Beside an empty disk it is [a limit](../docs/limits.md#when-a-shard-waits), which loses nothing. Found by a tester of the core.
 
 One disk of five was `full`, and its shards went on without it. After a power cut they needed all five voters, so they sent it all that it had missed. It ran out of room and left service, and the other four waited for it.
 

@@ -1,6 +1,6 @@
 # Bug 813: a shard stops if two voters fail as a third returns
 
-Status: open, and shown to have no safe fix on five servers. Found by a review of changed tests, and by a tester with the recorder.
+Status: [a limit](../docs/limits.md#when-a-shard-waits), which loses nothing. The model shows that five servers have no safe fix. Found by a review of changed tests, and by a tester with the recorder.
 
 A voter that is marked away counts again only once three others have saved its return. If two of those fail first, the shard waits for them, though three sound voters are up. Release 0.1.0 had no marks, and went on.
 The audit's `lost_fresh` met this, and was changed to wait for the return.

@@ -1,6 +1,6 @@
 # Bug 887: the root key took vehicles back to the old group
 
-Status: fixed in part. Found by a tester of the ways back.
+Status: fixed where a store shows the restore, and otherwise a limit. The command [warns](flagging-what-nothing-can-know.md), and the old group's reports are [written out](reports-that-a-restore-leaves-behind.md). Found by a tester of the ways back.
 
 After a restore, `rekey --fresh` with the old `--dir` gave the old group a later key than the new one's. A van that met the old group then trusted only that. Nothing but a line in the guide guarded this.
 
@@ -9,4 +9,4 @@ Another copy of the folder has no such note, and `--yes` let it sign. So `rekey 
 A store that cannot be asked does not hold up a cure, and nor does a stolen root's note hold up `root roll --stolen`.
 If the old group has no store that the restore wrote to, nothing that such a copy can reach has changed, so no rule can refuse it.
 
-The cases are `histories/root_key_is_used_on_a_restored_group.py` and `histories/other_copy_of_the_root_key_is_used_on_a_restored_group.py`. What no rule can refuse is shown by the second with `disks`, which is expected to fail.
+The cases are `histories/root_key_is_used_on_a_restored_group.py` and `histories/other_copy_of_the_root_key_is_used_on_a_restored_group.py`. The second with `disks` shows the warning, and the file.

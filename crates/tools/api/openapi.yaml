@@ -180,6 +180,7 @@ paths:
             Wrenfield-Perhaps-Incomplete: { description: A stream has this in the place of `perhaps_incomplete`., schema: { const: "true" } }
             Wrenfield-Perhaps-Received-Later: { description: A stream has this in the place of `perhaps_received_later`., schema: { const: "true" } }
             Wrenfield-Follows-Loss-Ms: { description: A stream has this in the place of `follows_loss_ms`., schema: { type: integer, format: int64 } }
+            Wrenfield-Unconfirmed-After-Ms: { description: A stream has this in the place of `unconfirmed_after_ms`., schema: { type: integer, format: int64 } }
           content:
             application/json:
               schema:
@@ -189,7 +190,8 @@ paths:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
                   end: { type: integer, format: int64, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
-                  follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a restore's lost span, if the read begins in the 30 days after that. If every clock at the restore was slow, some lost reports belong in the answer." }
+                  follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a lost span, if the read begins in the 30 days after a restore's, or within 30 days of an unsafe recovery's. If every clock was wrong then, some lost reports belong in the answer." }
+                  unconfirmed_after_ms: { type: integer, format: int64, description: "The date of a blackout since which this vehicle has saved nothing. After a power cut the answer is whole. After a return to snapshots it lacks what was acknowledged after this date." }
                   perhaps_received_later: { const: true, description: "No report was received between the dates, but some that came later were made between them, or may have been. Ask again with `made=true`." }
                   next: { type: integer, format: int64, description: "With `made`, the next page's `from`. The last page has none." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
@@ -277,6 +279,7 @@ paths:
                   alarms: { type: integer, format: int64, description: How many of the shard's vehicles say that it has lost reports. A limited reader is told only of its own that have reports in the page. It is left out if none does. }
                   perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
                   follows_loss_ms: *follows_loss
+                  unconfirmed_after_ms: { type: integer, format: int64, description: "The date of a blackout that this page passes over. After a power cut the page is whole. After a return to snapshots it lacks what was acknowledged just after this date." }
                   reports:
                     type: array
                     items:

@@ -1,5 +1,5 @@
 """The clocks are an hour fast only while servers 4 and 5 are down, and all three that saw that are lost with a report.
-A read of that report's date must be refused. The control leaves the clocks alone."""
+A read of that report's date must be flagged, since nothing can know enough to refuse it. The control leaves the clocks alone."""
 
 import time
 
@@ -29,4 +29,5 @@ group.lose_the_others()
 group.recover_unsafely(None)
 need(group.query("van")[0] == ["private"], "the recovery, with one report lost")
 read = say(group, "query", "van", *span)
-verdict(not is_refused(read, "abandoned"), f"a read of the lost report's date exits {read.returncode}")
+is_told = is_refused(read, "abandoned") or "If every clock was slow or fast" in read.stderr
+verdict(not is_told, f"a read of the lost report's date exits {read.returncode}, and says {read.stderr!r}")

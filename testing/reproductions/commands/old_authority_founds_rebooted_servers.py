@@ -1,6 +1,7 @@
 """Every server loses its disk and reboots. As under the systemd unit, each has a cache directory, and nothing new in its
 own folder. `bootstrap` is run from a copy of `authority/` that was made before the first one, and must be refused.
-With `new` the machines are new, so the cache directories are empty too."""
+With `new` the machines are new, so the cache directories are empty too. Nothing can tell that from a first bootstrap, so
+the command must say that the group begins empty, and what to do if it has run before."""
 
 import glob
 import os
@@ -26,5 +27,8 @@ if "new" in sys.argv:
     os.mkdir(cache)
 group.restart_empty(*servers)
 shutil.copytree(copy, f"{group.dir}/authority", dirs_exist_ok=True)
-is_founded = not is_refused(group.run("bootstrap"), "has run before")
+done = group.run("bootstrap")
+if "new" in sys.argv:
+    verdict("begins EMPTY" not in done.stderr or "wrenfield restore" not in done.stderr, done.stderr)
+is_founded = not is_refused(done, "has run before")
 verdict(is_founded, "an empty group has the lost one's id" if is_founded else "the servers refused")

@@ -1,15 +1,18 @@
 """Bug 887. A copy of the authority's folder from before a restore must give the old group no new key, even with --yes.
 
-`disks`: the old group has no store, and is restored from copies of its disks, so nothing can tell that folder."""
+`disks`: the old group has no store, and is restored from copies of its disks, so nothing can tell that folder. The
+command must say so, and what the old group then acknowledges must be written out from its disks."""
 
 import os
 import sys
 
 from group import is_refused, need, verdict
+from left_behind import reports_named_by
 from restore_rig import Fleet, Restored
 
 old = Fleet([1] * 5).found()
 if "disks" in sys.argv:
+    old.enroll("van")
     copy = old.copy_folder("copy")
     old.take_cold_copy()
     old.stop()
@@ -28,8 +31,15 @@ if "disks" in sys.argv:
     )
     old.start(*old.copied)
     old.await_health()
-    refused = is_refused(old.run_from(copy, "rekey", "--fresh", "--yes"), "was restored as group")
-    verdict(not refused, f"a fresh rekey of the old group was refused: {refused}")
+    is_flagged = "no store can say whether" in old.run_from(copy, "rekey", "--fresh", "--yes").stderr
+    need(old.report("van", ["drawn-back"], patience=90), "an ack")
+    old.stop()
+    done = old.run_from(f"{old.root}/new", "inspect", "--left-behind", *map(old.data, old.copied))
+    written = reports_named_by(done)
+    verdict(
+        not is_flagged or written != [("van", "drawn-back")],
+        f"the rekey warned: {is_flagged}; the old disks give {written}",
+    )
 old.with_archive().await_backups()
 copy = old.copy_folder("copy")
 need(not (said := Restored(old).said).returncode, said)

@@ -1,9 +1,11 @@
-"""Bug 367. Every disk goes back to a snapshot that is later than the last footprint. Until the van next reports, a query must not
-give fewer reports than were acknowledged without saying so."""
+"""Bug 367. Every disk goes back to a snapshot that is later than the last footprint. Until the van next reports, no query, feed or
+export may give fewer reports than were acknowledged without saying that it might. The van's alarm then takes over."""
 
 import shutil
 
-from group import verdict
+from pyarrow import parquet
+
+from group import need, verdict
 from restore_rig import Fleet
 
 group = Fleet([1] * 5).found().with_archive("1day")
@@ -17,6 +19,14 @@ group.return_to_cold_copy()
 shutil.rmtree(group.lake, ignore_errors=True)
 shutil.move(kept, group.lake)
 group.await_health()
-done = group.run("query", "van", "--format", "text")
-is_short = done.returncode == 0 and done.stdout.split() == ["first"] and "incomplete" not in done.stderr
-verdict(is_short, f"the query exits {done.returncode}, and gives {done.stdout.split()}")
+need(group.query("van")[0] == ["first"], "a query that lacks the second report")
+commands = ("query", "van"), ("feed",), ("export", file := f"{group.root}/all.parquet")
+plain = [it[0] for it in commands if "went back to snapshots" not in group.run(*it).stderr]
+if b"unconfirmed_after_ms" not in (parquet.read_metadata(file).metadata or []):
+    plain.append("the export's file")
+need(group.report("van", ["third"], patience=90), "an ack")
+said = group.run("query", "van").stderr
+verdict(
+    plain or "incomplete" not in said or "went back to snapshots" in said,
+    f"these are short with no flag: {plain}; once the van has reported, a query says {said!r}",
+)

@@ -3,13 +3,13 @@ before it saves anything. A restore that is given a snapshot of a lost server mu
 
 alone: the snapshot is the only disk, so only the store knows of the recovery.
 commanded: the recovered group has taken a command, a new vehicle and a new key. The restore must keep those too.
-reported: it has saved reports. The restore must keep those, say that it leaves the snapshot's out, and not advise wiping it.
-With `all` it must keep both."""
+reported: it has saved reports. The restore must keep those, write the snapshot's to a file, and not advise wiping it."""
 
 import random
 import sys
 
 from group import need, verdict
+from left_behind import reports_named_by
 from moments import History
 from sources_rig import begin_unsafe_recovery, destroy, is_acknowledged, tracker
 
@@ -28,9 +28,9 @@ for site in "s1", "s2", "s3":
     group.add(site)
 need(recovery.wait(900) == 0, "the unsafe recovery")
 has_gone_on = "reported" in sys.argv
-if has_gone_on and "all" not in sys.argv:
-    group.sent = shared
+given_up = []
 if has_gone_on:
+    given_up, group.sent = [it.payload for it in group.sent[len(shared) :]], shared
     for van in group.vans:
         group.report(van, ["renumbered"], patience=120)
     group.report_all()
@@ -47,9 +47,11 @@ disks = [f"{group.moments[0].folder}/disk1", *(map(group.data, [4, 5, 6]) if "al
 done = group.must_restore("--trust-removed-disks", "--plan", f"{group.root}/plan.toml", disks=disks)
 said = done.stdout + done.stderr
 left = {it for van in group.vans for it in group.query(van, "--skip-lost")[0]} - {"renumbered"}
+written = sorted(payload for _, payload in reports_named_by(done, group.dir))
 faults = {
     f"{len(left)} of {len(group.sent)} reports are kept": left != {it.payload for it in group.sent},
     "it misjudges whether there are two histories": ("two histories" in said) != has_gone_on,
+    "the file has other reports than those given up": written != sorted(given_up),
     "it advises wiping the snapshot": has_gone_on and "wipe the old disks" in said,
 }
 if "commanded" in sys.argv:

@@ -1,11 +1,14 @@
 //! Copies of disks as sources of a restore. The product's own code reads them, plans and writes the objects.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use directory::ServerId;
-use restore::OnDisks;
-use storage::restore::StoppedDisk;
-use wire::ShardId;
+use restore::{
+    Line, OnDisks,
+    left_behind::{Sieve, Version},
+};
+use storage::restore::{Places, StoppedDisk, Stores, read_left_behind};
+use wire::{SessionId, ShardId};
 
 use crate::{
     World,
@@ -46,6 +49,45 @@ impl World {
     pub fn snapshots(&self) -> Vec<CopiedDisk> {
         let copy = |id| CopiedDisk(self.machines[&id].disk.state().copy());
         self.servers().into_iter().map(copy).collect()
+    }
+
+    /// As [`Self::restore_from_disks`]. Returns the reports that the command would write out, in a group with no erasure.
+    pub fn restore_and_read_what_is_left_behind(
+        &mut self,
+        disks: &[CopiedDisk],
+    ) -> Vec<(SessionId, u64)> {
+        let new = self.plan_new_group(self.backups(), disks, Duration::ZERO);
+        let line = |(&id, base)| (id, Line::of(id, base, &new.shards[&id].checkpoint, &[]));
+        let lines = Vec::from_iter(new.bases.iter().map(line));
+        let counts = new.bases.values().flat_map(server::positions_at);
+        let counts = counts.map(|(id, it)| (id, it.next)).collect();
+
+        let (old, store) = (self.read_old_disks(disks), self.store_at("lake"));
+        let versions = old
+            .shards
+            .iter()
+            .flat_map(|(id, it)| Version::all_on(*id, it));
+        let places = Places {
+            disks: &old.stopped,
+            stores: Stores {
+                own: &store,
+                others: Vec::new(),
+            },
+        };
+        let (sieve, mut found) = (Sieve::new(&counts, std::iter::empty()), Vec::new());
+        read_left_behind(
+            &Vec::from_iter(versions),
+            (&lines, sieve),
+            &places,
+            |report, _| {
+                found.push((report.session, report.seq));
+                anyhow::Ok(())
+            },
+        )
+        .unwrap();
+        drop(old);
+        self.start_new_group(new);
+        found
     }
 
     pub(crate) fn read_old_disks(&self, disks: &[CopiedDisk]) -> OldDisks {

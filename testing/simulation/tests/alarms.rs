@@ -215,3 +215,35 @@ fn a_restore_explains_the_alarms_of_its_own_loss_and_not_those_of_a_later_one() 
     report(&mut world, [0], 1);
     assert_eq!(counted(&mut world), (2, 1));
 }
+
+fn is_unconfirmed(world: &mut World, vehicle: usize) -> bool {
+    let query = Query::Reports {
+        session: world.session_of(vehicle),
+        start: Start::From(0),
+        limit: 10,
+    };
+    match world.read(query) {
+        Ok(Answer::Reports(page)) => page.unconfirmed_after.is_some(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Bug 367.
+#[test]
+fn after_a_blackout_a_vehicles_reports_are_unconfirmed_until_it_reports_even_across_a_split() {
+    let mut world = running(21);
+    assert!(!is_unconfirmed(&mut world, 2));
+
+    lose_reports_of(&mut world, &[2]);
+    report(&mut world, [3], 1);
+    assert!(is_unconfirmed(&mut world, 2) && !is_unconfirmed(&mut world, 3));
+
+    let parent = world.shard_of(2);
+    world.split(parent);
+    assert!(world.run_until_step(parent, *SplitStep::ALL.last().unwrap(), TIMEOUT));
+    assert!(is_unconfirmed(&mut world, 2));
+
+    report(&mut world, [2], 1);
+    assert!(!is_unconfirmed(&mut world, 2));
+    assert_eq!(flagged(&mut world), [2]);
+}

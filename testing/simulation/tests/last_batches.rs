@@ -43,15 +43,25 @@ fn snapshots_of(world: &World, servers: &[ServerId]) -> Vec<CopiedDisk> {
 
 /// Has another report saved and counted by a backup. Returns those that are left after a restore from that and `disks`.
 fn restore(world: &mut World, disks: &[CopiedDisk]) -> Vec<u64> {
+    let (kept, written_out) = restore_and_write_out(world, disks);
+    assert!(written_out.iter().all(|it| !kept.contains(it)));
+    kept
+}
+
+/// Also returns those that the disks have besides.
+fn restore_and_write_out(world: &mut World, disks: &[CopiedDisk]) -> (Vec<u64>, Vec<u64>) {
     world.run_until_acked(TIMEOUT);
     report(world);
     world.inflict(Fault::Revoke(0));
     world.run_for(Duration::from_secs(15));
     let acked = world.acked(0);
-    world.restore_from_disks(disks);
+    let written_out = world.restore_and_read_what_is_left_behind(disks);
     world.run_until_whole(TIMEOUT);
     assert_eq!(world.acked(0), acked, "the backup is the base");
-    world.readable(0)
+    (
+        world.readable(0),
+        written_out.iter().map(|it| it.1).collect(),
+    )
 }
 
 #[test]
@@ -115,6 +125,7 @@ fn three_snapshots_of_a_shard_that_was_moving_give_their_last_batch() {
 }
 
 /// The next leader gave its number out again, and a vehicle that had restarted might have sent other bytes under it.
+/// A batch of unknown fate looks the same, so any that the group does not take is written out.
 #[test]
 fn a_batch_that_was_overruled_is_not_given() {
     let (mut world, log) = group(3);
@@ -135,5 +146,8 @@ fn a_batch_that_was_overruled_is_not_given() {
     assert!(world.syncs_of(leader) > syncs && world.acked(0) == 3);
     let disks = snapshots_of(&world, &[leader]);
 
-    assert_eq!(restore(&mut world, &disks), [0, 1, 2]);
+    assert_eq!(
+        restore_and_write_out(&mut world, &disks),
+        (vec![0, 1, 2], vec![3])
+    );
 }

@@ -5,8 +5,11 @@
 //! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
+mod dated_erasure;
 mod forestalled;
+mod found;
 mod join;
+pub mod left_behind;
 mod line;
 mod other_histories;
 mod parting;
@@ -27,6 +30,8 @@ use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
 
 pub use self::{
+    dated_erasure::DatedErasure,
+    found::Found,
     line::Line,
     other_histories::{EarlierCounts, PartToRead, keep_the_present_history, sessions_to_revoke},
     records::Witnessed,

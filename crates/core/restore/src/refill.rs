@@ -45,6 +45,7 @@ pub struct Refill {
 }
 
 /// All of the base's reports at some positions, but for erased ones.
+#[derive(Clone)]
 pub struct Holding {
     pub positions: Range<GroupTime>,
     pub place: Place,
@@ -76,6 +77,14 @@ impl Holding {
 }
 
 impl Refill {
+    /// One that wants nothing, and only says where parts may be found.
+    pub fn of_holdings(holdings: Vec<Holding>) -> Self {
+        Self {
+            holdings,
+            ..Self::default()
+        }
+    }
+
     /// Wants the segments that `base` has not archived, as far as the holdings go. If one has reports of a `missing`
     /// object, or of a part that has been given up, it begins there instead.
     ///

@@ -212,9 +212,13 @@ pub struct Flagged {
     pub alarms: u64,
     /// Those that have reports in the page.
     pub sessions: BTreeSet<SessionId>,
-    /// The read began at a date soon after this one, at which a restore's lost span ends. If every clock at that restore
-    /// was slow, some of the lost reports belong in it.
+    /// The read began at a date near this one, at which the lost span of a restore or an unsafe recovery ends. If every
+    /// clock was wrong then, some of the lost reports belong in it.
     pub follows_loss: Option<WallTime>,
+    /// The page passes over a blackout that began at this date. If that was a return to snapshots, the reports that were
+    /// acknowledged just after it are gone, and only their vehicles can tell.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub unconfirmed_after: Option<WallTime>,
 }
 
 impl Flagged {

@@ -332,6 +332,9 @@ pub struct Page {
         skip_serializing_if = "since_v2::is_left_out"
     )]
     pub perhaps_incomplete: bool,
+    /// The date of a blackout since which the session has saved nothing. See [`Flagged::unconfirmed_after`](crate::Flagged::unconfirmed_after).
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub unconfirmed_after: Option<WallTime>,
 }
 
 /// One saved report of a session.

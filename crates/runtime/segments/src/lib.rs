@@ -27,7 +27,7 @@ pub use export::Export;
 pub use folder::{
     Folder, OnChange, file_name, files_in, id_of, pieces_in, read_remnant, source_at, source_in,
 };
-pub use merge::interleave;
+pub use merge::{interleave, interleave_numbered};
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use parity::{derive, derive_part};
 pub use piece::CheckedPiece;

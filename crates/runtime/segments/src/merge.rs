@@ -17,6 +17,15 @@ pub fn interleave<T>(
     from: Key,
     mut visit: impl FnMut(Report<&[u8]>) -> Result<ControlFlow<T>, Error>,
 ) -> Result<ControlFlow<T>, Error> {
+    interleave_numbered(inputs, from, |_, report| visit(report))
+}
+
+/// Likewise, with the number of the input that each report is from.
+pub fn interleave_numbered<T>(
+    inputs: &[Part<'_>],
+    from: Key,
+    mut visit: impl FnMut(usize, Report<&[u8]>) -> Result<ControlFlow<T>, Error>,
+) -> Result<ControlFlow<T>, Error> {
     let mut cursors = Vec::new();
     let mut heads = BinaryHeap::new();
     for input in inputs {
@@ -47,7 +56,7 @@ pub fn interleave<T>(
             .report(cursor.row)
             .filter(|report| report.session == session)
         {
-            if let stop @ ControlFlow::Break(_) = visit(report)? {
+            if let stop @ ControlFlow::Break(_) = visit(input, report)? {
                 return Ok(stop);
             }
             cursor.advance()?;

@@ -82,6 +82,13 @@ pub struct Page {
         skip_serializing_if = "Option::is_none"
     )]
     pub follows_loss: Option<WallTime>,
+    /// See [`types::Page::unconfirmed_after`].
+    #[serde(
+        rename = "unconfirmed_after_ms",
+        default,
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub unconfirmed_after: Option<WallTime>,
     /// No report was received between the dates, but some that came later were made between them, or may have been.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub perhaps_received_later: bool,
@@ -128,6 +135,7 @@ impl From<types::Page> for Page {
             erased: page.erased,
             perhaps_incomplete: page.perhaps_incomplete,
             follows_loss: None,
+            unconfirmed_after: page.unconfirmed_after,
             perhaps_received_later: false,
             next: None,
         }

@@ -891,6 +891,7 @@ mod tests {
             erased: false,
             perhaps_incomplete: false,
             follows_loss: None,
+            unconfirmed_after: None,
             perhaps_received_later: false,
             next: None,
         }

@@ -74,6 +74,8 @@ pub struct FeedPosition {
     perhaps_incomplete: Vec<SessionText>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     follows_loss_ms: Option<WallTime>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unconfirmed_after_ms: Option<WallTime>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -114,6 +116,7 @@ impl From<&FeedPage> for FeedPosition {
             kept_from_ms: page.kept_from,
             alarms: (page.flagged.as_ref().map(|it| it.alarms)).filter(|it| *it > 0),
             follows_loss_ms: page.flagged.as_ref().and_then(|it| it.follows_loss),
+            unconfirmed_after_ms: page.flagged.as_ref().and_then(|it| it.unconfirmed_after),
             perhaps_incomplete: (page.flagged.iter().flat_map(|it| &it.sessions))
                 .map(|it| SessionText(*it))
                 .collect(),
@@ -187,6 +190,7 @@ pub(crate) fn decode_binary(
         alarms,
         perhaps_incomplete,
         follows_loss_ms,
+        unconfirmed_after_ms,
         ..
     } = serde_json::from_slice(&take_line(&mut body))?;
     let malformed = || serde_json::Error::custom("the line of names is malformed");
@@ -203,6 +207,7 @@ pub(crate) fn decode_binary(
             alarms: alarms.unwrap_or(0),
             sessions: perhaps_incomplete.iter().map(|it| it.0).collect(),
             follows_loss: follows_loss_ms,
+            unconfirmed_after: unconfirmed_after_ms,
         }
         .if_any(),
     })

@@ -36,11 +36,21 @@ pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyh
     Ok(())
 }
 
-/// For a read by date that begins after the `end` of a restore's lost span.
+/// For a read by date that begins near the `end` of a lost span.
 pub fn warn_of_a_loss_until(end: WallTime) {
     eprintln!(
-        "warning: a restore lost reports up to {}. If every clock was slow then, some had later dates, and this is short",
+        "warning: a restore or an unsafe recovery lost reports up to {}. If every clock was slow or fast then, some had \
+         other dates, and this is short",
         crate::times::date(end)
+    );
+}
+
+/// For a read that reaches a blackout which `began` then, and for which no vehicle has vouched.
+pub fn note_a_blackout(began: WallTime) {
+    eprintln!(
+        "note: every server stopped soon after {}. If their disks then went back to snapshots, this lacks what was acknowledged \
+         after those were taken",
+        crate::times::date(began)
     );
 }
 
@@ -67,6 +77,7 @@ impl Selection {
             note_of_expiry: Arc::new(Once::new()),
             note_of_alarms: Arc::new(Once::new()),
             note_of_loss: Arc::new(Once::new()),
+            note_of_blackout: Arc::new(Once::new()),
         };
         starts
             .cursors
@@ -98,6 +109,7 @@ struct Reader {
     note_of_expiry: Arc<Once>,
     note_of_alarms: Arc<Once>,
     note_of_loss: Arc<Once>,
+    note_of_blackout: Arc<Once>,
 }
 
 impl Reader {
@@ -233,6 +245,9 @@ impl Reader {
             }
             if let Some(end) = page.flagged.as_ref().and_then(|it| it.follows_loss) {
                 self.note_of_loss.call_once(|| warn_of_a_loss_until(end));
+            }
+            if let Some(began) = page.flagged.as_ref().and_then(|it| it.unconfirmed_after) {
+                self.note_of_blackout.call_once(|| note_a_blackout(began));
             }
             if page.flagged.as_ref().is_some_and(|it| it.alarms > 0) {
                 self.note_of_alarms.call_once(|| {

@@ -449,6 +449,8 @@ pub(crate) enum Reply {
         /// Only the open shard knows.
         #[serde(with = "since_v2")]
         perhaps_incomplete: bool,
+        #[serde(with = "directory::since_v4::hint")]
+        unconfirmed_after: Option<keys::WallTime>,
     },
     Nonces {
         grant: u32,

@@ -283,12 +283,14 @@ impl Requests {
                 end,
                 erased,
                 perhaps_incomplete,
+                unconfirmed_after,
             } if let LogId::Shard(child) = log => {
                 let begin = || Trail::begin(&open.call, child, end).map(Box::new);
                 open.trail = open.trail.take().or_else(begin);
                 let step = match &mut open.trail {
                     Some(trail) => {
-                        trail.on_sent_to_parent(child, parent, wanted, erased, perhaps_incomplete)
+                        trail.flag(perhaps_incomplete, unconfirmed_after);
+                        trail.on_sent_to_parent(child, parent, wanted, erased)
                     }
                     None => Step::Finish(Err(Refusal::Unavailable(log))),
                 };

@@ -58,8 +58,15 @@ impl Trail {
                 kept_from: None,
                 erased: false,
                 perhaps_incomplete: false,
+                unconfirmed_after: None,
             },
         })
+    }
+
+    /// Only the open shard knows these, so they stand whatever its ancestors say.
+    pub fn flag(&mut self, perhaps_incomplete: bool, unconfirmed_after: Option<keys::WallTime>) {
+        self.page.perhaps_incomplete |= perhaps_incomplete;
+        self.page.unconfirmed_after = self.page.unconfirmed_after.or(unconfirmed_after);
     }
 
     pub fn on_sent_to_parent(
@@ -68,9 +75,7 @@ impl Trail {
         parent: ShardId,
         wanted: Inherited,
         erased: Option<u64>,
-        perhaps_incomplete: bool,
     ) -> Step {
-        self.page.perhaps_incomplete |= perhaps_incomplete;
         if erased.is_some() && !self.page.reports.is_empty() {
             return self.finish();
         } else if erased.is_some() {
@@ -93,7 +98,7 @@ impl Trail {
         };
         self.page.kept_from = page.kept_from.or(self.page.kept_from);
         self.page.erased |= page.erased;
-        self.page.perhaps_incomplete |= page.perhaps_incomplete;
+        self.flag(page.perhaps_incomplete, page.unconfirmed_after);
         let before_end = page.reports.into_iter().filter(|it| it.seq < self.end);
         self.page.reports.extend(before_end);
         let Some(asked) = asked else {
@@ -144,6 +149,7 @@ impl Trail {
             kept_from: self.page.kept_from,
             erased: self.page.erased,
             perhaps_incomplete: self.page.perhaps_incomplete,
+            unconfirmed_after: self.page.unconfirmed_after,
         })
     }
 }

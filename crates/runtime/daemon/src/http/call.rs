@@ -178,6 +178,7 @@ mod tests {
                 kept_from: None,
                 erased: false,
                 perhaps_incomplete: false,
+                unconfirmed_after: None,
             };
             responder.answer_with_data(Answer::Reports(page), &access);
             answered.try_recv().unwrap()

@@ -105,6 +105,8 @@ pub async fn of_session(
     // A line of a new kind would break readers that take every line they do not know for a report.
     let flag = (first.perhaps_incomplete).then_some([("wrenfield-perhaps-incomplete", "true")]);
     let loss = follows_loss.map(|it| [("wrenfield-follows-loss-ms", it.0)]);
+    let unconfirmed =
+        (first.unconfirmed_after).map(|it| [("wrenfield-unconfirmed-after-ms", it.0)]);
     let late = perhaps_received_later.then_some([("wrenfield-perhaps-received-later", "true")]);
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
         let page = if first.is_some() {
@@ -117,6 +119,7 @@ pub async fn of_session(
     Ok((
         flag,
         loss,
+        unconfirmed,
         late,
         [(CONTENT_TYPE, STREAM)],
         Body::from_stream(lines),

@@ -57,6 +57,7 @@ pub fn narrow_flags(scope: &Scope, flagged: &mut Flagged, layout: &Layout) {
         alarms,
         sessions,
         follows_loss: _,
+        unconfirmed_after: _,
     } = flagged;
     if scope.is_partial() {
         sessions.retain(|it| scope.reaches(*it, layout));

@@ -301,6 +301,7 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             kept_from: None,
             erased: false,
             perhaps_incomplete: false,
+            unconfirmed_after: None,
         })));
     };
     let reports = served
@@ -344,6 +345,7 @@ fn a_query_that_has_had_its_first_page_outlasts_refusals_of_the_next() {
             kept_from: None,
             erased: false,
             perhaps_incomplete: false,
+            unconfirmed_after: None,
         })));
     };
 
@@ -521,6 +523,7 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
         responder.answer(Ok(Answer::Reports(Page {
             erased: false,
             perhaps_incomplete: false,
+            unconfirmed_after: None,
             reports,
             end: 10,
             kept_from,
@@ -912,6 +915,7 @@ fn a_reader_that_stops_reading_is_refused_more_pages_until_it_lets_go() {
             kept_from: None,
             erased: false,
             perhaps_incomplete: false,
+            unconfirmed_after: None,
         })));
     };
     let ask = |credentials: &Credentials| {

@@ -2,6 +2,7 @@
 
 mod damaged;
 mod disks;
+mod left_behind;
 pub mod note;
 mod refill;
 mod stores;
@@ -24,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::{
     disks::{Contents, StoppedDisk},
+    left_behind::{Places, read_left_behind},
     refill::refill,
     stores::Stores,
     unlisted::Vouchers,

@@ -162,19 +162,19 @@ pub(super) fn take_foreign_erasures(
     )
 }
 
-struct Reader<'a> {
-    shard: ShardId,
-    disks: &'a [StoppedDisk],
-    refill: &'a Refill,
-    stores: &'a Stores<'a>,
+pub(super) struct Reader<'a> {
+    pub shard: ShardId,
+    pub disks: &'a [StoppedDisk],
+    pub refill: &'a Refill,
+    pub stores: &'a Stores<'a>,
     /// The old one.
-    group: u64,
-    kept: BTreeMap<SessionId, Range<u64>>,
+    pub group: u64,
+    pub kept: BTreeMap<SessionId, Range<u64>>,
 }
 
 impl Reader<'_> {
     /// Tries the costly ways too, if a holding does not [open](Self::open).
-    fn open_or_decode(
+    pub fn open_or_decode(
         &self,
         holding: &Holding,
         output: PieceId,

@@ -26,6 +26,7 @@ pub fn check_is_not_replaced(
     roots: &Roots,
     next_root: Option<NextRoot>,
 ) -> anyhow::Result<()> {
+    let mut has_a_witness = false;
     for (region, url) in seen.archive.iter().flat_map(Archive::stores) {
         let probe = ArchiveProbe {
             url: url.clone(),
@@ -35,8 +36,9 @@ pub fn check_is_not_replaced(
                 is_stolen: next_root.is_some_and(|it| it.replaces_a_stolen_one),
             },
         };
-        let probed = ask_any(group, &seen.layout, &region, &probe).unwrap_or_default();
-        if let Some(note) = probed.restored
+        let probed = ask_any(group, &seen.layout, &region, &probe);
+        has_a_witness |= probed.is_ok();
+        if let Some(note) = probed.unwrap_or_default().restored
             && [roots.current(), roots.successor()]
                 .iter()
                 .any(|root| note.is_from(seen.group, root))
@@ -50,6 +52,12 @@ pub fn check_is_not_replaced(
                 RestoredAs::path(seen.group)
             );
         }
+    }
+    if !has_a_witness {
+        eprintln!(
+            "warning: no store can say whether this group has been restored from another copy of authority/. If it has, a \
+             new key draws vehicles back to this one: stop its servers, and run `wrenfield rekey --fresh` on the restored group"
+        );
     }
     Ok(())
 }

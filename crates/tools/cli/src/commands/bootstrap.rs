@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::{Client, InitialVoters, Refusal};
 use authority::{Authority, Bootstrap as Record, Paths};
-use directory::{SPARE_REPLICAS, ServerId};
+use directory::{Layout, SPARE_REPLICAS, ServerId};
 
 use crate::{
     consent::Consent,
@@ -54,8 +54,19 @@ impl Bootstrap {
             thread::sleep(RETRY_AFTER);
         }
         println!("bootstrapped the group; `wrenfield status` shows it electing its leaders");
+        // On new machines, a copy of the folder from before an earlier bootstrap looks just like a new group's.
+        if !was_restored(&authority.directory().layout) {
+            eprintln!(
+                "note: it begins EMPTY. If it has run before, on machines that are gone, it now lacks their reports and \
+                 revocations: stop its servers, and run `wrenfield restore`"
+            );
+        }
         Ok(())
     }
+}
+
+fn was_restored(layout: &Layout) -> bool {
+    layout.placements().any(|(_, it)| it.settled_at.index > 0)
 }
 
 /// What servers have said in earlier rounds. Among hundreds, some are slow in every one.
@@ -93,9 +104,7 @@ pub(super) fn advance(
             match answer {
                 Ok(replicas) => drop(initial_voters.insert(id, replicas.clone())),
                 Err(error) if error.is_transient() => silent.push(id),
-                Err(error @ api::Error::Refused(Refusal::HasRun))
-                    if layout.placements().any(|(_, it)| it.settled_at.index > 0) =>
-                {
+                Err(error @ api::Error::Refused(Refusal::HasRun)) if was_restored(layout) => {
                     bail!(
                         "server {id} refuses: {error}. If its folder lacks restored/, copy that in, and restart it"
                     )

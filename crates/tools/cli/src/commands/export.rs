@@ -21,7 +21,8 @@ const MAX_FRESH_STARTS: usize = 20;
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
 ///
 /// Its columns are session (hex), name, seq, received (a timestamp), payload, perhaps_incomplete and made (a timestamp).
-/// Its metadata has the key perhaps_incomplete if any vehicle has an alarm, and follows_loss_ms if --since is soon after a restore.
+/// Its metadata has the key perhaps_incomplete if any vehicle has an alarm, follows_loss_ms if --since is near a restore or
+/// an unsafe recovery, and unconfirmed_after_ms if it spans a blackout.
 #[derive(clap::Args)]
 pub struct Export {
     file: PathBuf,
@@ -76,12 +77,13 @@ impl Export {
             Some(date) => Until::Date(date),
         };
         let pages = self.selection.read(&group, &layout, &starts, until);
-        let (mut has_alarms, mut follows_loss) = (false, None);
+        let (mut has_alarms, mut follows_loss, mut blackout) = (false, None, None);
         for page in &pages.receiver {
             let page = page?;
             if let Some(flagged) = &page.flagged {
                 has_alarms |= flagged.alarms > 0;
                 follows_loss = follows_loss.max(flagged.follows_loss);
+                blackout = blackout.into_iter().chain(flagged.unconfirmed_after).min();
             }
             let (reports, mut exported) = (&page.reports, 0);
             // Where dates have stepped back, older ones can follow the first that was asked for.
@@ -111,6 +113,9 @@ impl Export {
         }
         if let Some(end) = follows_loss {
             export.annotate("follows_loss_ms", end.0);
+        }
+        if let Some(began) = blackout {
+            export.annotate("unconfirmed_after_ms", began.0);
         }
         export.finish()?.commit()?;
         progress.finish_and_clear();

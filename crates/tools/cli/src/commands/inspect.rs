@@ -7,7 +7,8 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use archive::Location;
 use authority::Paths;
 use directory::Piece;
 use serde_json::json;
@@ -21,7 +22,9 @@ use crate::text::{count, number};
 /// reports only from `first` on. So does one that holds a shard and not the one that it split from.
 #[derive(clap::Args)]
 pub struct Inspect {
-    data_dir: PathBuf,
+    /// With --left-behind it may be several, which together can give reports that none has whole
+    #[arg(required = true, value_name = "DATA_DIR")]
+    data_dirs: Vec<PathBuf>,
     /// Print one JSON object a session: {shard, session, first, next, hash}
     // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
     // form more easily. Turn it on in scripts. See journal/operators-tools.md.
@@ -33,22 +36,28 @@ pub struct Inspect {
     // copies across disks. See journal/bug-285-the-audit-missed-copies-on-disks-that-lacked-another-flush.md.
     #[arg(long, requires = "json")]
     flushes: bool,
-    /// For a disk of the group that the one in --dir was restored from: list only what the restore did not take, and fail if
-    /// there is any
+    /// For a disk of the group that the one in --dir was restored from, or of another restore of that: list only what the
+    /// restore did not take, write those reports to left-behind/ as Parquet, and fail if there is anything
     // It shows what would be lost with the disk. The gain was not measured. Off by default, since it needs a restored
     // group's folder. Turn it on before you wipe an old disk. See journal/bug-1061-an-old-group-runs-on-without-its-store.md.
     #[arg(long, conflicts_with = "json")]
     left_behind: bool,
+    /// With --left-behind: another store in which either group has kept its archive
+    #[arg(long, value_name = "URL", value_parser = Location::from_operator, requires = "left_behind")]
+    from: Vec<Location>,
 }
 
 impl Inspect {
     fn list_what_is_left_behind(&self, paths: &Paths) -> anyhow::Result<()> {
-        let lines = super::restore::left_behind_on(&self.data_dir, paths)?;
-        lines.iter().for_each(|it| println!("{it}"));
+        let left = super::restore::left_behind_on(&self.data_dirs, &self.from, paths)?;
+        left.lines.iter().for_each(|it| println!("{it}"));
+        if !left.lines.is_empty() {
+            left.notes.iter().for_each(|it| eprintln!("{it}"));
+        }
         ensure!(
-            lines.is_empty(),
+            left.lines.is_empty(),
             "the restored group lacks those, and this disk may have the last copy. Repeat each revocation, new key, \
-             erasure, command and other change in the new group. To read the reports and results, give the old disks to \
+             erasure, command and other change in the new group. To read the results of commands, give the old disks to \
              `wrenfield restore --rehearse`, and ask that group"
         );
         println!("the restore took all that this disk has");
@@ -59,7 +68,10 @@ impl Inspect {
         if self.left_behind {
             return self.list_what_is_left_behind(paths);
         }
-        let disk = storage::inspect(&self.data_dir)?;
+        let [data_dir] = &self.data_dirs[..] else {
+            bail!("give one data directory at a time, unless it is for --left-behind");
+        };
+        let disk = storage::inspect(data_dir)?;
         for (shard, _) in disk
             .shards
             .iter()
@@ -72,7 +84,7 @@ impl Inspect {
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for (&shard, on_disk) in disk.shards.iter().filter(|_| self.flushes) {
             for &id in on_disk.pieces.keys().filter(|id| id.piece.is_part()) {
-                let runs = storage::runs_in_part(&self.data_dir, shard, id)?;
+                let runs = storage::runs_in_part(data_dir, shard, id)?;
                 let of_its_kind = parts.entry((shard, id.piece)).or_default();
                 of_its_kind.push((id.segment.flushes(), runs));
             }

@@ -96,6 +96,9 @@ impl Query {
                 if let Some(end) = page.follows_loss.filter(|_| first_end.is_none()) {
                     crate::readers::warn_of_a_loss_until(end);
                 }
+                if let Some(began) = page.unconfirmed_after.filter(|_| first_end.is_none()) {
+                    crate::readers::note_a_blackout(began);
+                }
                 if page.perhaps_received_later && first_end.is_none() {
                     eprintln!(
                         "note: no report was received then, but some that came later may have been made then; to see \

@@ -305,6 +305,7 @@ impl Reads {
                     end: self.end_after(end, cx),
                     erased: erased.then_some(seqs.start),
                     perhaps_incomplete: state.is_perhaps_incomplete(id),
+                    unconfirmed_after: state.unconfirmed_for(id, &session),
                 },
                 rpc,
             );
@@ -325,6 +326,7 @@ impl Reads {
                 kept_from: read.kept_from,
                 erased: read.erased,
                 perhaps_incomplete: state.is_perhaps_incomplete(id),
+                unconfirmed_after: state.unconfirmed_for(id, &session),
             },
             first_in_memory.unwrap_or(end),
         );
@@ -535,6 +537,16 @@ impl Reads {
             }
             _ => state.flagged_among(sessions(), None),
         };
+        if let Wanted::Query(Query::Feed { cursor, .. }) = read.wanted {
+            let first_dated = |since| state.calendar.first_dated(since, cursor.from);
+            let from = cursor.since.map_or(cursor.from, first_dated);
+            // A child's feed begins where its parent's ended.
+            if let Some(date) =
+                state.unconfirmed_within(from.max(state.inherited_until)..page.next.from)
+            {
+                page.flagged.get_or_insert_default().unconfirmed_after = Some(date);
+            }
+        }
         page.kept_from =
             (page.history_starts.0 > 0).then(|| state.timeline.starts.max(state.inherited_until));
         if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {

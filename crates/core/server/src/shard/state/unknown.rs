@@ -8,7 +8,7 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use super::{State, ledger::ColdCopy};
+use super::{State, ledger::ColdCopy, session::Session};
 use crate::Gap;
 
 /// How slow every clock at a restore may have been. A restore is refused if it is dated before a backup, so to be slower
@@ -121,9 +121,27 @@ impl State {
 
     /// The last of those in which this group's disks may have gone back. A restore's own, and earlier ones, were another group's.
     pub fn last_possible_fork(&self) -> Option<Range<GroupTime>> {
+        self.possible_forks().next_back()
+    }
+
+    fn possible_forks(&self) -> impl DoubleEndedIterator<Item = Range<GroupTime>> {
         let restores = self.unknown.iter().filter(|it| it.is_dated_by_a_restore());
         let restored_at = restores.map(|it| it.positions.end).max();
-        (self.unmeasured_blackouts().pop()).filter(|it| Some(it.start) > restored_at)
+        (self.unmeasured_blackouts().into_iter()).filter(move |it| Some(it.start) > restored_at)
+    }
+
+    /// The date of the first of those that a read of `positions` passes over. Snapshots that are later than the last
+    /// footprint look just like a power cut, so reports from after it may be gone.
+    pub fn unconfirmed_within(&self, positions: Range<GroupTime>) -> Option<WallTime> {
+        let mut forks = self.possible_forks();
+        let first = forks.find(|it| positions.start < it.end && it.start < positions.end)?;
+        Some(self.calendar.date_of(first.start))
+    }
+
+    /// Likewise for a session that has saved nothing since. Its vehicle would first have raised an alarm.
+    pub fn unconfirmed_for(&self, id: SessionId, session: &Session) -> Option<WallTime> {
+        let first = (self.possible_forks()).find(|it| session.heard_from() <= it.start)?;
+        (self.stage.accepts(id)).then(|| self.calendar.date_of(first.start))
     }
 
     /// Before group version 3 only the count of key steps shows that, and the first real blackout would hide it.
@@ -149,13 +167,23 @@ impl State {
         Some(wait_for_servers.map_or(end, |it| it.end))
     }
 
-    /// The end of the last span that only the clocks at a restore put before `since`. A read from that date is whole only if
-    /// they were right. Nothing may ever show that they were not, so every such read is told.
+    /// The end of the last span that only clocks keep apart from `since`. A read from that date is whole only if they were
+    /// right. Nothing may ever show that they were not, so every such read is told.
+    ///
+    /// Those at a restore may have been slow. Those of the servers that an unsafe recovery lost may have been wrong either way.
     pub fn loss_before(&self, since: WallTime) -> Option<WallTime> {
-        (self.unknown.iter())
+        let restores = (self.unknown.iter())
             .filter(|it| it.is_dated_by_a_restore() && it.dates_in_doubt().contains(&since))
-            .map(|it| it.overrun.end)
-            .max()
+            .map(|it| it.overrun.end);
+        let slack = SLOWEST_CLOCKS.as_millis() as u64;
+        let recoveries = (self.manifest.cuts.iter().filter(|it| it.recovery > 0))
+            .map(|it| self.calendar.dates_of(it.end..it.at))
+            .filter(|it| {
+                (it.start.0.saturating_sub(slack)..it.end.0.saturating_add(slack))
+                    .contains(&since.0)
+            })
+            .map(|it| it.end);
+        restores.chain(recoveries).max()
     }
 
     /// Those that a child cannot tell from the ledger and the calendar, which it inherits.
@@ -406,15 +434,15 @@ mod tests {
         assert_eq!(state.unmeasured_blackouts(), [GroupTime(40)..GroupTime(50)]);
     }
 
+    /// Bug 1720. Nothing says which change of era was the real blackout, so reads of either are refused after a restore.
     #[test]
-    #[should_panic(expected = "the founding is doubted")]
-    fn known_issue_1720_the_founding_is_told_from_a_blackout_before_the_upgrade() {
+    fn a_blackout_before_the_upgrade_puts_the_founding_in_doubt_too() {
         let mut state = founded_by_an_earlier_release();
         end_a_blackout(&mut state);
 
         let doubted = state.unmeasured_blackouts();
-        assert!(doubted.contains(&(GroupTime(30)..GroupTime(50))));
-        assert_eq!(doubted.len(), 1, "the founding is doubted");
+        assert_eq!(doubted.len(), 2);
+        assert_eq!(doubted[1], GroupTime(30)..GroupTime(50));
     }
 
     /// Bug 2271. The backup ends at 100, and the restored group's servers start at 200.

@@ -17,12 +17,18 @@ use wire::ShardId;
 use super::{
     Restore, Source, date, for_each,
     history::{self, foresee, what_is_lacking},
+    left_behind::write_for_a_restore,
     misfit, now,
     running::check_has_stopped,
     survey::{Survey, describe_damage, old_group},
     unfinished::Unfinished,
 };
 use crate::text;
+
+/// No source can show either, so the operator is asked every time.
+const UNSEEN_RIVALS: &str = "Nothing here can show whether another copy of authority/ has restored this group into other \
+    stores, or whether old servers run on where they cannot reach a store. Either would go on acknowledging reports that the \
+    new group never gets, so go on only if you know of neither.";
 
 pub(super) fn run(
     args: &Restore,
@@ -116,6 +122,7 @@ pub(super) fn run(
         .then(|| check_has_stopped(old_dir, replaced()))
         .transpose()?;
     let mut loss = vec![describe_loss(&foreseen, &unknown, &survey)];
+    loss.extend((!args.rehearse).then(|| UNSEEN_RIVALS.to_owned()));
     if args.consent.asks_only_once() {
         loss.extend(what_is_lacking(
             &survey,
@@ -191,10 +198,10 @@ pub(super) fn run(
     }
     delete_earlier_checkpoints(paths).context("cannot clear what an earlier run left")?;
     write_servers(paths, &draft, &shards, &stores)?;
-    super::taken::record(
+    let lines = super::taken::record(
         paths,
         &survey,
-        &shards,
+        (&salvage, &shards),
         &draft.credentials,
         !lacking.is_empty(),
     )?;
@@ -219,15 +226,33 @@ pub(super) fn run(
             );
         }
     }
+    // A rehearsal's sources stay in use. And the group is founded by now, so a failure here must not hold it up.
+    let left_behind =
+        (!args.rehearse).then(|| write_for_a_restore(paths.dir(), &mut survey, from, &lines));
     // That is unfinished until its folder has been renamed.
     if !args.in_place {
         fs::remove_file(Unfinished::file(paths))?;
     }
 
-    let dir = if args.in_place { old_dir } else { paths.dir() }.display();
+    let folder = if args.in_place { old_dir } else { paths.dir() };
+    let dir = folder.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
+    match &left_behind {
+        Some(Ok(written)) => {
+            let unread = written
+                .describe_the_unread()
+                .filter(|_| !survey.forked().is_empty());
+            (written.describe_file(folder).into_iter().chain(unread))
+                .for_each(|it| println!("{it}"));
+        }
+        Some(Err(error)) => println!(
+            "Any reports that the sources have and the new group lacks could NOT be written out: {error:#}"
+        ),
+        None => {}
+    }
     let is_lacking = !lacking.is_empty()
+        || matches!(left_behind, Some(Err(_)))
         || !survey.damaged_files.is_empty()
         || !survey.forked().is_empty()
         || shards.values().any(|it| !it.has_backup);
@@ -372,7 +397,7 @@ fn describe_loss(
     if let forked @ [_, ..] = &survey.forked()[..] {
         loss += &format!(
             "\nThe sources of shards {} are of two histories, as after an unsafe recovery or a return to snapshots. The \
-             reports that only the other one has would be left out.",
+             reports that only the other one has would be left out, and written to a Parquet file.",
             text::list(forked)
         );
     }

@@ -1,6 +1,6 @@
 //! `restore`: founds a new group from what is left of a lost one. See journal/every-restore-a-new-group.md.
 //!
-//! It takes one [`survey`] of the sources, has [`server::restore`] plan the shards, and then does the [`founding`].
+//! It takes one [`survey`] of the sources, has [`restore`] plan the shards, and then does the [`founding`].
 
 mod claim;
 mod clock;
@@ -8,6 +8,7 @@ mod founding;
 mod history;
 mod in_place;
 mod later;
+mod left_behind;
 mod next_steps;
 mod revoked;
 mod running;
@@ -44,7 +45,8 @@ const DISK_TASKS_AT_ONCE: usize = 8;
 /// Found a new group from a lost one's root key, and its archive or copies of its disks or both
 ///
 /// The new group is written into --dir, as by `init`. It serves the same vehicles, and has its own id, secret, keys and
-/// place in the store. The disks are only read. Reports that no source has are lost. It says up to when each shard's
+/// place in the store. The disks are only read. Reports that no source has are lost, and those that a source has and the
+/// group cannot take are written to left-behind/ as Parquet. It says up to when each shard's
 /// history goes, and asks first. If it is interrupted, run it again.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("disks").args(["disk", "in_place"]).multiple(true))]

@@ -58,7 +58,7 @@ pub(super) fn print(
     }
     println!(
         "Before you wipe an old disk, run `wrenfield --dir {dir} inspect --left-behind DATA_DIR`. It names any vehicles' reports, \
-         revocations and erasures there that the new group lacks, as when old servers have run on."
+         revocations and erasures there that the new group lacks, as when old servers have run on, and writes those reports out."
     );
     let since = humantime::format_rfc3339_millis(UNIX_EPOCH + restored_at.since(WallTime(0)));
     println!(

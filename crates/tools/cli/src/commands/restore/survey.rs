@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use authority::{OldAuthority, OldGroup, Paths};
 use directory::{Archive, Region};
-use restore::Refill;
+use restore::{Refill, left_behind::Version};
 use server::{Backup, GroupRecord};
 use storage::{
     OpenError,
@@ -34,6 +34,8 @@ pub(super) struct Survey<'a> {
     /// The new group uses the stores that the operator has named, and never one that only a source does.
     pub stores: BTreeMap<Region, &'a Source>,
     pub disks: Vec<StoppedDisk>,
+    /// What each source has of each shard, whether or not the new group goes on from it.
+    pub versions: Vec<Version>,
     /// The shards that a store has a backup of.
     pub backed_up: BTreeSet<ShardId>,
     pub tags: Tags,
@@ -128,6 +130,9 @@ impl<'a> Survey<'a> {
         for it in &outranked {
             witnessed.add(&mut record, &it.group);
         }
+        let stored = found.values().map(|it| &it.0).chain(&outranked);
+        let mut versions = versions_in(&on_disks);
+        versions.extend(stored.map(Version::of_backup));
         let given_up = (outranked.iter()).filter_map(|it| {
             Some((
                 it.shard,
@@ -218,6 +223,7 @@ impl<'a> Survey<'a> {
             witnessed,
             stores,
             disks,
+            versions,
             tags,
             later,
             lost_stores: forgotten,
@@ -289,6 +295,10 @@ fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
 }
 
 type Replicas = Vec<(ShardId, restore::OnDisks)>;
+
+pub(super) fn versions_in(replicas: &Replicas) -> Vec<Version> {
+    Vec::from_iter((replicas.iter()).flat_map(|(shard, it)| Version::all_on(*shard, it)))
+}
 
 /// Also returns the files that are damaged or missing.
 pub(super) fn replay(

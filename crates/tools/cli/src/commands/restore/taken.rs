@@ -6,20 +6,29 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::Write,
-    path::{Path, PathBuf},
+    path::PathBuf,
+    sync::Arc,
 };
 
 use anyhow::{Context, ensure};
 use api::WallTime;
+use archive::Location;
 use authority::Paths;
 use directory::CredentialList;
-use restore::{Line, OnDisks, RestoredShard};
+use restore::{DatedErasure, Line, OnDisks, RestoredShard, Salvage};
 use serde::{Deserialize, Serialize};
-use server::facts::{self, Fact, Kind, Reached};
+use server::{
+    GroupRecord,
+    facts::{self, Fact, Kind, Reached},
+};
 use storage::restore::StoppedDisk;
 use wire::ShardId;
 
-use super::survey::{self, Survey};
+use super::{
+    left_behind::{self, Intake, Written},
+    stores::Source,
+    survey::{self, Survey},
+};
 use crate::text;
 
 #[derive(Serialize, Deserialize)]
@@ -31,19 +40,25 @@ struct Taken {
     lost_from: Vec<(ShardId, WallTime)>,
     /// Some reports before those dates were in no source either.
     has_holes: bool,
+    /// Those of every source. Release 0.3.0 did not record them.
+    erasures: Option<Vec<DatedErasure>>,
 }
 
 fn file(paths: &Paths) -> PathBuf {
     paths.dir().join("restored-sessions.json")
 }
 
+/// Returns the line that each shard went on from.
 pub(super) fn record(
     paths: &Paths,
     survey: &Survey,
-    shards: &BTreeMap<ShardId, RestoredShard>,
+    (salvage, shards): (
+        &BTreeMap<ShardId, Salvage>,
+        &BTreeMap<ShardId, RestoredShard>,
+    ),
     credentials: &CredentialList,
     has_holes: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<(ShardId, Line)>> {
     let sources = survey
         .backups()
         .flat_map(|it| facts::of_shard(&it.checkpoint));
@@ -56,9 +71,13 @@ pub(super) fn record(
     let foreign = refills.flat_map(|it| it.erasures_of_other_histories());
     let ours = ours.chain(foreign.flat_map(facts::of_erasure));
     let line = |it: &server::Backup| {
+        let (restored, damaged) = (
+            &shards.get(&it.shard)?.checkpoint,
+            &salvage[&it.shard].damaged,
+        );
         Some((
             it.shard,
-            Line::of(it.shard, &it.checkpoint, &shards.get(&it.shard)?.checkpoint),
+            Line::of(it.shard, &it.checkpoint, restored, damaged),
         ))
     };
     let mut taken = BTreeMap::new();
@@ -72,40 +91,48 @@ pub(super) fn record(
         }
     }
     let lost_from = (shards.iter()).filter_map(|(id, it)| Some((*id, it.lost_from?)));
-    let taken = serde_json::to_vec(&Taken {
+    let taken = Taken {
         from_group: survey.record.id,
         facts: taken,
         lines: survey.backups().filter_map(line).collect(),
         lost_from: lost_from.collect(),
         has_holes,
-    })?;
+        erasures: Some(left_behind::erasures_known_to(survey)),
+    };
+    let json = serde_json::to_vec(&taken)?;
     File::create(file(paths))
-        .and_then(|mut it| it.write_all(&taken).and_then(|()| it.sync_all()))
-        .with_context(|| format!("cannot write {}", file(paths).display()))
+        .and_then(|mut it| it.write_all(&json).and_then(|()| it.sync_all()))
+        .with_context(|| format!("cannot write {}", file(paths).display()))?;
+    Ok(taken.lines)
 }
 
-/// A line for the group, and for each vehicle, of which the disk has something that the restore into `paths` did not take.
-pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<String>> {
+/// What some disks have that a restore did not take.
+pub struct LeftBehind {
+    /// One for the group, and one for each vehicle.
+    pub lines: Vec<String>,
+    /// Where the reports have been written, and which could not be.
+    pub notes: Vec<String>,
+}
+
+/// For the restore into `paths`. Archived reports are looked for in its stores, and in those at `urls`.
+pub fn left_behind_on(
+    data_dirs: &[PathBuf],
+    urls: &[Location],
+    paths: &Paths,
+) -> anyhow::Result<LeftBehind> {
     let taken = fs::read(file(paths)).with_context(|| {
         format!(
             "cannot read {}; give as --dir the folder that `restore` wrote",
             file(paths).display()
         )
     })?;
-    let (taken, disk) = (
-        serde_json::from_slice::<Taken>(&taken)?,
-        StoppedDisk::open(data_dir)?,
-    );
-    ensure!(
-        disk.group == taken.from_group,
-        "that is a disk of group {:016x}, and this group was restored from {:016x}",
-        disk.group,
-        taken.from_group
-    );
-    let record = (disk.record.clone())
-        .context("its directory is missing or damaged, so check the other disks of its shards")?;
-    let (replicas, damaged) = survey::replay(&[disk], &record)?;
-    let lost_from = BTreeMap::from_iter(taken.lost_from);
+    let taken = serde_json::from_slice::<Taken>(&taken)?;
+    let disks = data_dirs.iter().map(|it| StoppedDisk::open(it));
+    let disks = disks.collect::<Result<Vec<_>, _>>()?;
+    let record = record_of(&disks, taken.from_group, paths)?;
+    let (replicas, damaged) = survey::replay(&disks, &record)?;
+    let lost_from = BTreeMap::from_iter(taken.lost_from.iter().copied());
+    let mut counts = BTreeMap::new();
     let lacking = |it: &Fact| it.beyond(taken.facts.get(&it.id).copied().unwrap_or_default());
     let mut more = BTreeMap::<String, BTreeSet<String>>::new();
     let mut add = |whose, what| _ = more.entry(whose).or_default().insert(what);
@@ -128,6 +155,9 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
                 BTreeMap::from_iter(server::sessions_at(checkpoint).into_iter().flatten());
             let vehicle = |id| text::vehicle(id, summaries.get(&id).map_or(&None, |it| &it.name));
             for fact in facts::of_shard(checkpoint) {
+                if let (Some(id), Kind::Reports) = (fact.session, &fact.kind) {
+                    counts.insert(id, taken.facts.get(&fact.id).map_or(0, |it| it.0));
+                }
                 if let Some((id, what)) = fact.session.zip(lacking(&fact)) {
                     add(vehicle(id), what);
                 }
@@ -150,10 +180,74 @@ pub fn left_behind_on(data_dir: &Path, paths: &Paths) -> anyhow::Result<Vec<Stri
             }
         }
     }
+    let write = || {
+        let earlier = taken.erasures.clone().context(
+            "an earlier release made this restore, and did not record which it kept. To read them, give the old disks to \
+             `wrenfield restore --rehearse`, and ask that group",
+        )?;
+        let given = urls.iter().map(|it| Source::open(it.to_string(), None));
+        let (stores, later) =
+            left_behind::stores_and_erasures(paths, given.collect::<Result<_, _>>()?)?;
+        let intake = Intake {
+            lines: &taken.lines,
+            counts,
+            erasures: [earlier, later].concat(),
+        };
+        let stores = Vec::from_iter(stores.iter().map(|it| &it.store));
+        let versions = survey::versions_in(&replicas);
+        left_behind::write(paths.dir(), (&versions, &disks), &stores, intake)
+    };
+    let notes = match write() {
+        Ok(written) => {
+            name_the_rest(&written, &mut more);
+            let notes = [
+                written.describe_file(paths.dir()),
+                written.describe_the_unread(),
+            ];
+            notes.into_iter().flatten().collect()
+        }
+        Err(error) => vec![format!("NO report was written out: {error:#}")],
+    };
     lines.extend(
         more.iter()
             .map(|(whose, what)| format!("{whose}: {}", text::list(what))),
     );
     let unread = (damaged.iter()).map(|it| format!("{}: damaged, so not checked", it.display()));
-    Ok(lines.into_iter().chain(unread).collect())
+    let lines = lines.into_iter().chain(unread).collect();
+    Ok(LeftBehind { lines, notes })
+}
+
+/// The latest. The disks may also be of a rival, which another restore made of the same group.
+fn record_of(
+    disks: &[StoppedDisk],
+    from_group: u64,
+    paths: &Paths,
+) -> anyhow::Result<Arc<GroupRecord>> {
+    let records = disks.iter().filter_map(|it| it.record.clone());
+    let record = (records.max_by_key(|it| it.recency()))
+        .context("its directory is missing or damaged, so check the other disks of its shards")?;
+    let is_a_rival = || {
+        let ours = paths.read_founding_file();
+        ours.is_ok_and(|it| it.group != record.id && it.root == record.root)
+    };
+    ensure!(
+        record.id == from_group || is_a_rival(),
+        "that is a disk of group {:016x}, and this group was restored from {from_group:016x}",
+        record.id
+    );
+    ensure!(
+        disks.iter().all(|it| it.group == record.id),
+        "those are disks of several groups; give one group's at a time"
+    );
+    Ok(record)
+}
+
+/// Counts and dates do not show every report, such as those in a hole that the restore named.
+fn name_the_rest(written: &Written, more: &mut BTreeMap<String, BTreeSet<String>>) {
+    for (vehicle, &rows) in &written.vehicles {
+        let named = more.entry(vehicle.clone()).or_default();
+        if !named.iter().any(|it| it.contains("report")) {
+            named.insert(text::count(rows, "report"));
+        }
+    }
 }

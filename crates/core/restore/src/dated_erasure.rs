@@ -1,0 +1,59 @@
+//! An erasure in terms that hold in any history, for reports that are in none of the restored group's segments.
+
+use directory::Erasure;
+use keys::{GroupTime, WallTime};
+use serde::{Deserialize, Serialize};
+use wire::SessionId;
+
+use crate::Found;
+use server::state::{State, foreign_erasure::ForeignErasure};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DatedErasure {
+    pub(crate) session: SessionId,
+    /// In the numbers of the history that was asked for it.
+    below: u64,
+    /// When it was first asked for, as a position and as a date.
+    at: GroupTime,
+    date: WallTime,
+    /// As in [`directory::Asked`].
+    all_before: GroupTime,
+}
+
+fn first_asked_at(erasure: &Erasure) -> GroupTime {
+    match erasure.asked.at {
+        GroupTime(0) => erasure.at,
+        at => at,
+    }
+}
+
+impl DatedErasure {
+    /// Leaves out those that a restore has put into its own numbers, since it gave them no date.
+    pub(crate) fn all_in(state: &State) -> impl Iterator<Item = Self> {
+        let erasures = state.manifest.erasures.all().iter();
+        let is_translated =
+            |it: &Erasure| it.below > 0 && it.asked == ForeignErasure::as_asked(it.below);
+        erasures
+            .filter(move |it| !is_translated(it))
+            .map(|it| Self {
+                session: it.session,
+                below: it.below.max(it.asked.below),
+                at: first_asked_at(it),
+                date: state.calendar.date_of(first_asked_at(it)),
+                all_before: it.asked.all_before,
+            })
+    }
+
+    pub(crate) fn is(&self, erasure: &Erasure) -> bool {
+        self.at == first_asked_at(erasure)
+    }
+
+    /// It never means a report that came after it by both measures. Of the others it means those with its numbers.
+    /// If the report's history had only `shared_reports` in common with the group's, and it took them all, then it was
+    /// for all of the vehicle's.
+    pub(crate) fn means(&self, report: Found, shared_reports: Option<u64>) -> bool {
+        let came_first = report.position <= self.at || report.received <= self.date;
+        let is_for_all = shared_reports.is_some_and(|it| it <= self.below);
+        report.position < self.all_before || came_first && (report.seq < self.below || is_for_all)
+    }
+}
