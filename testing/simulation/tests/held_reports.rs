@@ -260,3 +260,18 @@ fn a_vehicle_that_has_reported_since_the_split_is_served_while_the_parent_is_cut
 
     assert_eq!(world.acked(HOLDER), 3);
 }
+
+#[test]
+fn a_cut_off_child_confirms_no_repeat_of_its_parents_report_though_it_has_a_later_one() {
+    let (mut world, child, parent) = split_and_lose(9);
+    world.inflict(Fault::Offline(HOLDER, Duration::ZERO));
+    miss_an_ack(&mut world, HOLDER);
+    cut_off(&mut world, parent, child);
+    begin_to_give_up(&mut world);
+
+    world.route_to(HOLDER, world.leader_of(child).unwrap());
+    world.inflict(Fault::Offline(HOLDER, Duration::ZERO));
+    world.run_for(LIMIT * 3);
+
+    assert!(world.readable(HOLDER).ends_with(&[3, 4]));
+}
