@@ -133,6 +133,7 @@ paths:
                     prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
+                  has_a_gateway: { type: boolean, description: "A gateway writes for it, so it has no key and cannot fetch commands." }
                   key_replacements: { type: integer, format: int32, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
                   alarm: { $ref: "#/components/schemas/Alarm" }
@@ -250,6 +251,9 @@ paths:
         those two, in one write, and follow both.
 
         A cursor from before the group was restored from a backup is refused with 409, and the refusal `OtherHistory`.
+
+        A cursor that was moved for a list of vehicles has passed over all others' reports. If your credentials may now reach one of those,
+        it is refused with 409 and `MoreVehicles`. Fetch the new vehicles' earlier reports by session, and go on from that refusal's `resume`.
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
         - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 1 MiB. On a narrow link between servers, pages are smaller anyway.", schema: { type: integer, format: int64, minimum: 0 } }
@@ -1126,7 +1130,7 @@ components:
             required: [session, reason, error]
             properties:
               session: { $ref: "#/components/schemas/Session" }
-              reason: { enum: [unknown_vehicle, vehicle_revoked, mailbox_full, no_room, id_taken, expired, too_far_ahead, too_old, sender_revoked, no_such_command, may_have_arrived] }
+              reason: { enum: [unknown_vehicle, vehicle_revoked, mailbox_full, no_room, id_taken, expired, too_far_ahead, too_old, sender_revoked, no_such_command, may_have_arrived, has_a_gateway] }
               error: { type: string }
         next: { type: array, items: { type: string }, description: Only in the feed. }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }

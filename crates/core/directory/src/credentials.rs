@@ -84,6 +84,20 @@ impl CredentialList {
         self.0.values().map(|record| &record.value)
     }
 
+    /// Whether the session, which has the key with this fingerprint, is a gateway's.
+    pub fn has_a_gateway_for(
+        &self,
+        session: wire::SessionId,
+        key: Option<wire::Fingerprint>,
+    ) -> bool {
+        self.iter().any(|it| match &it.holder {
+            Identity::Gateway(name) => {
+                key == Some(wire::Fingerprint::of(session, keys::key_of_gateway(name)))
+            }
+            _ => false,
+        })
+    }
+
     /// The record that counts for each name.
     pub fn in_force(&self) -> impl Iterator<Item = &Credential> {
         self.iter().filter(|it| self.get(&it.holder) == Some(it))

@@ -56,6 +56,10 @@ pub struct Cursor {
     pub history: u64,
     /// The latest of the group's unsafe recoveries that had taken the shard's log back when this was given out.
     pub recovery: u8,
+    /// Stands for the list of the reader that this was given to, or is 0 if that had none. It has passed over all other
+    /// vehicles' reports. Only the server that is called looks at it.
+    #[serde(skip)]
+    pub list: u64,
 }
 
 /// Of the reports from [`Cursor::from`] and before `until`, those up to `last` have been read too.
@@ -77,6 +81,7 @@ impl Cursor {
             since: None,
             history: 0,
             recovery: 0,
+            list: 0,
         }
     }
 
@@ -118,6 +123,10 @@ impl fmt::Display for Cursor {
         match self.recovery {
             0 => Ok(()),
             recovery => write!(f, "-after-{recovery}"),
+        }?;
+        match self.list {
+            0 => Ok(()),
+            list => write!(f, "-for-{list:016x}"),
         }
     }
 }
@@ -136,6 +145,7 @@ impl FromStr for Cursor {
         fn field<T: FromStr>(text: &str) -> Result<T, BadCursor> {
             text.parse().map_err(|_| BadCursor)
         }
+        let (text, list) = text.split_once("-for-").unwrap_or((text, "0"));
         let (text, recovery) = text.split_once("-after-").unwrap_or((text, "0"));
         let (text, history) = text.split_once("-of-").unwrap_or((text, "0"));
         let fields: Vec<_> = text.split('-').collect();
@@ -145,6 +155,7 @@ impl FromStr for Cursor {
         let mut cursor = Self::new(ShardId(field(shard)?), GroupTime(field(from)?));
         cursor.history = u64::from_str_radix(history, 16).map_err(|_| BadCursor)?;
         cursor.recovery = field(recovery)?;
+        cursor.list = u64::from_str_radix(list, 16).map_err(|_| BadCursor)?;
         match *rest {
             [] => {}
             ["since", date] => cursor.since = Some(WallTime(field(date)?)),
@@ -410,6 +421,13 @@ mod tests {
                 Cursor {
                     history: 0xab,
                     recovery: 2,
+                    ..whole
+                },
+            ),
+            (
+                "v1-3-50-for-00000000000000cd",
+                Cursor {
+                    list: 0xcd,
                     ..whole
                 },
             ),

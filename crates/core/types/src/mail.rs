@@ -280,6 +280,9 @@ pub enum Refused {
     /// So it cannot be cancelled.
     #[error("the command may have reached the vehicle already")]
     MayHaveArrived,
+    /// Nothing could fetch the command. Group version 4 adds this.
+    #[error("a gateway writes for the vehicle, so it cannot fetch commands")]
+    HasAGateway,
 }
 
 /// What a call found or did in one mailbox.

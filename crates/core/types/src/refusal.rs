@@ -212,6 +212,16 @@ pub enum Refusal {
          added that server as --plan. If a thief keeps adding servers, give --despite-additions"
     )]
     AddedMeanwhile(#[serde(serialize_with = "directory::since_v4::variant")] directory::ServerId),
+    /// The cursor was given for a list of vehicles that may lack some of the caller's. Only the server that was called says so.
+    #[error(
+        "these credentials may reach more vehicles than those that moved this cursor, so it has passed over their earlier \
+         reports. Fetch those by query and go on from `resume`, or begin again with no cursor"
+    )]
+    MoreVehicles {
+        /// The same place, for the caller's present vehicles.
+        #[serde(with = "crate::feed::as_text")]
+        resume: Option<Box<Cursor>>,
+    },
 }
 
 /// Why the store is not known to have a change.

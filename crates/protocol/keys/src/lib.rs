@@ -10,6 +10,7 @@
 
 #![warn(missing_docs)]
 
+mod gateway;
 mod keyring;
 mod nonces;
 mod passes;
@@ -21,6 +22,7 @@ mod store_key;
 mod wall_time;
 mod window;
 
+pub use gateway::key_of_gateway;
 pub use keyring::{Keyring, Opened, Unopened, steps_behind};
 pub use nonces::{AckSealer, NonceRange, NoncesSpent, UnsealedAck};
 pub use passes::PassKey;

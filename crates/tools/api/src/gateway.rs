@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
-use wire::{Position, PublicKey, SessionId};
+use wire::{Position, SessionId};
 
 pub use crate::outcome::{Outcome, RunningHash, Standing};
 use crate::{
@@ -16,14 +16,7 @@ pub const MAX_PARTS: usize = 4096;
 /// The most reports in one part.
 pub const MAX_REPORTS_IN_A_PART: usize = types::GatewayPart::MAX_REPORTS;
 
-/// What a vehicle that is given to this gateway has in place of its key. It is a hash, so nobody has its private half, and
-/// it goes by the name, so a gateway keeps its vehicles when its credential is replaced.
-pub fn key_of(gateway: &str) -> PublicKey {
-    PublicKey(blake3::derive_key(
-        "wrenfield 1 gateway",
-        gateway.as_bytes(),
-    ))
-}
+pub use keys::key_of_gateway as key_of;
 
 /// Reports for many vehicles. It is safe to repeat, at any server, and under a later `writer`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,10 @@ use wire::{Prefix, SessionId};
 const LIMITED_SUFFIX: &str = ".limited.wrenfield";
 const LIMITS_URI: &str = "wrenfield:limits:";
 const VEHICLES_URI: &str = "wrenfield:vehicles:";
+/// A DNS name and not a URI, since earlier releases pass over a name that they do not know. It takes no limit away.
+const WIDER_LIST_SUFFIX: &str = ".wider-list.wrenfield";
+/// A cursor outlasts this many new certificates that each take vehicles away.
+const MAX_WIDER_LISTS: usize = 16;
 
 /// All that a credential is held to. The default holds it to nothing but its role.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,6 +24,8 @@ pub struct Scope {
     limits: Limits,
     /// In order. It counts only if `limits.vehicles` is set.
     sessions: Arc<[SessionId]>,
+    /// The [id](Self::list_id) of that list, and then those of earlier ones that have all its vehicles.
+    lists: Vec<u64>,
 }
 
 impl Scope {
@@ -29,9 +35,51 @@ impl Scope {
     /// One with these limits, which reaches only `sessions` if they are given.
     pub fn new(limits: Limits, sessions: Option<BTreeSet<SessionId>>) -> Self {
         let vehicles = sessions.as_ref().map(|it| it.len() as u32);
+        let id_of = |sessions: &BTreeSet<SessionId>| {
+            let hash = blake3::hash(&bytes_of(sessions));
+            u64::from_be_bytes(hash.as_bytes().as_chunks().0[0]).max(1)
+        };
         Self {
+            lists: sessions.iter().map(id_of).collect(),
             limits: Limits { vehicles, ..limits },
             sessions: sessions.into_iter().flatten().collect(),
+        }
+    }
+
+    /// Lets it go on from the cursors that `earlier` could, if it has no vehicle which that lacks.
+    #[must_use]
+    pub fn succeeding(mut self, earlier: &Self) -> Self {
+        let had = |it: &SessionId| earlier.sessions.binary_search(it).is_ok();
+        if let [own] = self.lists[..]
+            && self.sessions.iter().all(had)
+        {
+            let wider = earlier.lists.iter().filter(|it| **it != own);
+            self.lists.extend(wider.take(MAX_WIDER_LISTS));
+        }
+        self
+    }
+
+    /// What its cursors carry as [`Cursor::list`](crate::Cursor::list).
+    pub fn list_id(&self) -> u64 {
+        self.lists.first().copied().unwrap_or(0)
+    }
+
+    /// Whether a cursor that was moved for the list with this id has passed over none of its vehicles.
+    pub fn is_within(&self, list_id: u64) -> bool {
+        list_id == 0 || self.lists.contains(&list_id)
+    }
+
+    /// The further DNS names by which a certificate says what [`Self::succeeding`] found.
+    pub fn names_of_wider_lists(&self) -> impl Iterator<Item = String> {
+        (self.lists.iter().skip(1)).map(|it| format!("{it:016x}{WIDER_LIST_SUFFIX}"))
+    }
+
+    /// The inverse of that, given all of a certificate's DNS names.
+    pub(crate) fn read_wider_lists<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        let id_in =
+            |name: &str| u64::from_str_radix(name.strip_suffix(WIDER_LIST_SUFFIX)?, 16).ok();
+        if !self.lists.is_empty() {
+            self.lists.extend(names.filter_map(id_in));
         }
     }
 
@@ -90,7 +138,7 @@ impl Scope {
         let limits = serde_json::to_vec(&self.limits).expect("every field has a JSON form");
         let mut uris = vec![format!("{LIMITS_URI}{}", BASE64.encode(limits))];
         if self.limits.vehicles.is_some() {
-            let sessions = Vec::from_iter(self.sessions.iter().flat_map(|it| it.0.to_be_bytes()));
+            let sessions = bytes_of(self.sessions.iter());
             uris.push(format!("{VEHICLES_URI}{}", BASE64.encode(sessions)));
         }
         (format!("{name}.{role}{LIMITED_SUFFIX}"), uris)
@@ -118,9 +166,31 @@ impl Scope {
     }
 }
 
+fn bytes_of<'a>(sessions: impl IntoIterator<Item = &'a SessionId>) -> Vec<u8> {
+    Vec::from_iter(sessions.into_iter().flat_map(|it| it.0.to_be_bytes()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 923.
+    #[test]
+    fn a_scope_is_within_only_the_earlier_lists_that_have_all_its_vehicles() {
+        let of = |ids: &[u64]| {
+            let sessions = ids.iter().copied().map(SessionId).collect();
+            Scope::new(Limits::default(), Some(sessions))
+        };
+        let (three, two) = (of(&[1, 2, 3]), of(&[1, 2]));
+        let one = of(&[1]).succeeding(&two.clone().succeeding(&three));
+        let within = |scope: Scope| [&three, &two, &one].map(|it| scope.is_within(it.list_id()));
+
+        assert_eq!(within(one.clone()), [true; 3]);
+        assert_eq!(within(of(&[1, 2]).succeeding(&one)), [false, true, false]);
+        assert_eq!(within(of(&[4]).succeeding(&one)), [false; 3]);
+        assert_eq!(within(Scope::default().succeeding(&one)), [false; 3]);
+        assert!(one.is_within(Scope::default().list_id()));
+    }
 
     #[test]
     fn a_limited_certificate_never_passes_for_one_with_fewer_limits() {

@@ -41,8 +41,11 @@ impl Holder {
                 .try_into()
                 .ok()?;
             let uris = Vec::from_iter(parsed.valid_uri_names());
+            let (identity, mut scope) =
+                (parsed.valid_dns_names()).find_map(|name| Scope::read(name, &uris))?;
+            scope.read_wider_lists(parsed.valid_dns_names());
             Some((
-                (parsed.valid_dns_names()).find_map(|name| Scope::read(name, &uris))?,
+                (identity, scope),
                 wire::RootPublic(key),
                 parsed.valid_dns_names().find_map(group_named),
             ))

@@ -134,7 +134,12 @@ fn params_for(identity: &Identity, scope: &Scope, group: u64) -> Result<Certific
     let shared_name = matches!(identity, Identity::Server(_)).then(|| Identity::ANY_SERVER.into());
     let (own_name, uris) = scope.names_for(identity);
     let names = [own_name, api::group_name(group)];
-    let names = Vec::from_iter(names.into_iter().chain(shared_name));
+    let names = Vec::from_iter(
+        names
+            .into_iter()
+            .chain(shared_name)
+            .chain(scope.names_of_wider_lists()),
+    );
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
     if let Some(expires) = scope.limits().expires {
         params.not_after = params.not_before + Duration::from_secs(expires.0 / 1000);

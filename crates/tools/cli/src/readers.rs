@@ -209,6 +209,8 @@ impl Reader {
         };
         // Even a shard with nothing new is asked once. It may have a loss to tell of, or a better cursor to give.
         loop {
+            // A saved `Reach` has been checked, which unlike a server can compare the two lists vehicle by vehicle.
+            cursor.list = 0;
             let skip_lost = self.skip_lost;
             let fetch = |server: &api::Client| match server.feed_with(cursor, query) {
                 Err(api::Error::Refused(Refusal::Lost {

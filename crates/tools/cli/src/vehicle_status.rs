@@ -138,12 +138,15 @@ impl VehicleStatus {
 
     /// A leader forgets welcomes, so to know of none rules nothing out.
     fn why_it_has_not_connected(&self) -> &'static str {
-        match self.summary.as_ref().and_then(|it| it.last_welcome) {
-            Some(_) => {
+        match &self.summary {
+            Some(it) if it.has_a_gateway => {
+                "has never connected; its gateway has yet to write for it"
+            }
+            Some(it) if it.last_welcome.is_some() => {
                 "has never connected, though its hello was accepted, so its credentials and its address are right. Is \
                  something dropping the group's replies?"
             }
-            None => {
+            _ => {
                 "has never connected, and no hello of it is known to have been accepted. It may be switched off, or \
                  have a wrong address, wrong credentials or a blocked path"
             }
@@ -157,12 +160,15 @@ impl VehicleStatus {
             let at_least = if is_many { "at least " } else { "" };
             format!("replaced {at_least}{}", text::count(count, "time"))
         });
+        let gateway = (summary.has_a_gateway)
+            .then(|| "one writes for it, so it cannot fetch commands".into());
         let welcome = (summary.last_welcome).map(|(at, via)| self.when_and_where(at, via));
         let refusal = summary.last_refusal.map_or("none known".into(), |it| {
             let when = self.when_and_where(it.at, it.via);
             format!("{when}: {}", explain(it.why, summary))
         });
         known([
+            ("gateway", gateway),
             ("key", keys),
             ("last welcome", welcome),
             ("last refusal", Some(refusal)),

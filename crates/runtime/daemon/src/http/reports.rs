@@ -19,7 +19,7 @@ use axum::{
     },
     response::IntoResponse,
 };
-use directory::LogId;
+use directory::{GroupVersion, LogId};
 use futures_util::stream;
 use server::{FeedPage, Query, Refusal, Request};
 use wire::{SessionId, ShardId};
@@ -254,6 +254,7 @@ pub async fn feed_page(
     let cursor = cursor
         .parse()
         .map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
+    let list = list_for(cursor, &caller)?;
     let binary = [BINARY_PAGE_V2, BINARY_PAGE]
         .into_iter()
         .find(|it| accepts(&headers, it));
@@ -263,7 +264,17 @@ pub async fn feed_page(
         names: names.unwrap_or(binary.is_none()),
         until: until_ms,
     });
-    let mut page: FeedPage = caller.ask(request).await?;
+    let mut page: FeedPage = (caller.try_ask(request).await?).map_err(|mut refusal| {
+        if let Refusal::Lost {
+            resume: Some(it), ..
+        } = &mut refusal
+        {
+            it.list = list;
+        }
+        refusal
+    })?;
+    page.next.list = list;
+    (page.children.iter_mut().flat_map(|it| &mut **it)).for_each(|it| it.list = list);
     inherited_flags::add_to(&mut page, &caller).await?;
     if binary == Some(BINARY_PAGE) {
         page.reports.forget_makings();
@@ -272,6 +283,20 @@ pub async fn feed_page(
         Some(form) => ([(CONTENT_TYPE, form)], feed::encode_binary(&page)).into_response(),
         None => Json(JsonFeedPage::from(&page)).into_response(),
     })
+}
+
+/// The [`Cursor::list`] of those that follow `cursor`. It is refused if it has passed over some of the caller's vehicles.
+fn list_for(cursor: Cursor, caller: &Caller) -> Result<u64, Failure> {
+    let scope = &caller.holder.scope;
+    // Before that, another server might not read the cursor.
+    let is_read_by_all =
+        cursor.list != 0 || caller.directory()?.group_version() >= GroupVersion::V4;
+    let list = if is_read_by_all { scope.list_id() } else { 0 };
+    let resume = || Some(Box::new(Cursor { list, ..cursor }));
+    match scope.is_within(cursor.list) {
+        true => Ok(list),
+        false => Err(Refusal::MoreVehicles { resume: resume() }.into()),
+    }
 }
 
 /// HTTP/1.0 ends every stream by closing the connection, so one that was broken off would look whole.

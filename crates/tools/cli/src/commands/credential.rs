@@ -215,6 +215,11 @@ impl Issue {
         );
         let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
         check_is_free(&folder, &holder)?;
+        // Only the earlier certificate has the earlier list. Without it, the reader is told to check its cursors.
+        let scope = match api::Credentials::load(&folder) {
+            Ok(earlier) => scope.succeeding(&earlier.holder().scope),
+            Err(_) => scope,
+        };
         if let Identity::Server(id) = holder {
             let harms = match &mut audience {
                 Ok(audience) => audience.harms_of_a_new_key(id),

@@ -205,3 +205,21 @@ fn a_new_tracker_gets_the_old_ones_commands_only_once_an_operator_releases_them(
     assert_eq!(group.run("command release --held"), "1 queued\n");
     assert_mentions(&group.run("receive van"), &["unlock"]);
 }
+
+/// Bug 3010.
+#[test]
+fn no_command_is_queued_for_a_vehicle_that_a_gateway_writes_for() {
+    let group = Group::new();
+    group.run("credential issue gateway phones");
+    group.run("credential issue sender dispatch");
+    group.run("enroll cab --gateway phones");
+    let refusal = ["a gateway writes for the vehicle"];
+    assert_mentions(&group.refuse("command send cab --payload stop"), &refusal);
+    assert_mentions(&group.run("vehicle cab"), &["cannot fetch commands"]);
+
+    group.run("enroll van");
+    group.run("command send van --payload stop");
+    group.run("enroll van --replace --gateway phones");
+    assert_mentions(&group.refuse("command release van"), &refusal);
+    assert_mentions(&group.run("command status van"), &["held"]);
+}

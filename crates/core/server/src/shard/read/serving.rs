@@ -159,6 +159,8 @@ impl Reads {
                 let summary = index.session(id).map(|session| Summary {
                     last_refusal: read.recalled.refusal,
                     last_welcome: read.recalled.welcome,
+                    has_a_gateway: (cx.directory().signed.credentials)
+                        .has_a_gateway_for(id, session.public_key),
                     ..feed.state.summary(id, &session, index.name(id))
                 });
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);

@@ -199,6 +199,7 @@ impl Session {
             supports: self.supports,
             last_refusal: None,
             last_welcome: None,
+            has_a_gateway: false,
             name: None,
             perhaps_incomplete: false,
             alarm: None,

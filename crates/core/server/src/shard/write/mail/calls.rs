@@ -70,7 +70,13 @@ impl Leader {
             } => {
                 let (id, only_from) = (*id, only_from.as_deref());
                 let end_of_doubt = self.end_of_doubt(view);
-                let act = |it| self.act(it, *action, Wanted { id, only_from }, end_of_doubt, view);
+                let wanted = Wanted { id, only_from };
+                let act = |it| match action {
+                    Action::Release if self.cannot_fetch(it, view, cx) => {
+                        self.outcome(it, wanted, Some(Refused::HasAGateway))
+                    }
+                    _ => self.act(it, *action, wanted, end_of_doubt, view),
+                };
                 own.into_iter().map(act).collect()
             }
             Request::Follow { cursor, only_from } => {
@@ -121,6 +127,9 @@ impl Leader {
                 Ok(Admission::Repeat) => None,
                 Err(refused) => Some(refused),
                 Ok(Admission::New) if for_all.is_some() => for_all,
+                Ok(Admission::New) if self.cannot_fetch(session, view, cx) => {
+                    Some(Refused::HasAGateway)
+                }
                 Ok(Admission::New) if bytes > MAX_BYTES => Some(Refused::NoRoom),
                 Ok(Admission::New) => {
                     bytes += PENDING_LETTER_BYTES;
@@ -155,6 +164,13 @@ impl Leader {
             self.outcome(session, wanted, refused.or_else(too_old))
         };
         Some(refusals.into_iter().map(outcome).collect())
+    }
+
+    /// Earlier servers could not read the refusal.
+    fn cannot_fetch(&self, id: SessionId, view: &LeaderView<'_>, cx: &Context) -> bool {
+        let (directory, key) = (cx.directory(), self.session(id, view).public_key);
+        directory.group_version() >= GroupVersion::V4
+            && directory.signed.credentials.has_a_gateway_for(id, key)
     }
 
     /// Whether it is a setting that was replaced by one which the mailbox had taken before it.
