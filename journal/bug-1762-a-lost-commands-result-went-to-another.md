@@ -1,6 +1,6 @@
 # Bug 1762: a lost command's result went to another command with its id
 
-Status: fixed, except for vehicles of 0.2.0. Found by a tester of the fixes.
+Status: fixed, but for [a limit](../docs/limits.md#commands). [A command is signed once](a-command-is-signed-once.md) has the last of it. Found by a tester of the fixes.
 
 The fix of bug 1442 gave a result that had no sender to any later `send` of its id. So `lock` was `done` by the result of a lost `unlock` under the same key.
 

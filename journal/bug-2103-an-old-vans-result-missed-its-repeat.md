@@ -1,6 +1,6 @@
 # Bug 2103: an old van's result missed its command's repeat
 
-Status: fixed, except for a repeat with new dates. Found by a tester of [bug 1762's fix](commands-that-a-restore-lost.md#results), which caused it.
+Status: fixed, but for [a limit](../docs/limits.md#commands). [A command is signed once](a-command-is-signed-once.md) has the last of it. Found by a tester of [bug 1762's fix](commands-that-a-restore-lost.md#results), which caused it.
 
 A van of 0.2.0 did a lost command. Its receipt had no digest, so the result was kept with no sender. The van repeats only its last result, so a repeat that waited behind another command ended as `rejected`.
 
@@ -8,4 +8,4 @@ A van of 0.2.0 did a lost command. Its receipt had no digest, so the result was 
 
 **What is left.** With new dates, nothing tells a repeat from another command. To give it the result would bring back bug 1762, in which a `lock` that never ran is `done`. That is worse than a result which only admins and readers get.
 
-**Tests.** `mailboxes/repeats_after_a_restore.py old`. With `old-anew`, it is expected to fail.
+**Tests.** `mailboxes/repeats_after_a_restore.py old`. With `old-anew`, the repeat with new dates must be refused.

@@ -1,6 +1,6 @@
 # Bug 2203: cursors that named a lost split's children waited for ever, or skipped half a shard
 
-Status: fixed, except for cursors that name no history. Found by a tester of readers. The fix of bug 2047 missed it.
+Status: fixed. Found by a tester of readers. The fix of bug 2047 missed it.
 
 **How it showed.** A restore lost a fresh rekey and a split. `command feed --cursors` never ended. If the new group then split another way, it gave 4 of 9 results and exited 0.
 
@@ -11,6 +11,6 @@ If every cursor finds its own bucket, they still cover the prefix between them.
 
 A server could have answered with the root's cursor instead. But a reader would get that once for each child, and might then read everything twice for good.
 
-**What is left.** As for bug 2201, 0.2.0's cursors have no room for this. That bug's expected failure stands for both.
+Cursors that name no history are refused, as for bug 2201.
 
 **Test.** `mailboxes/cursors_of_a_lost_split.py` failed without the fix, alone and with `reused`.

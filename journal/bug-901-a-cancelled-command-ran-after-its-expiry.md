@@ -1,6 +1,6 @@
 # Bug 901: a cancelled command ran if it was repeated after its expiry
 
-Status: fixed, except for a repeat with new dates beyond a key's limits. Found by a tester of commands to vehicles.
+Status: fixed, but for [a limit](../docs/limits.md#commands). [A command is signed once](a-command-is-signed-once.md) has the last of it. Found by a tester of commands to vehicles.
 
 **How it showed.** A command was cancelled, expired, and was pushed out by 40 others. A repeat was then carried out.
 

@@ -317,6 +317,7 @@ paths:
       description: |
         Only a sender may. `docs/commands.md` says what to sign. Each vehicle that is not in `refused` has the command on three servers
         in two sites. A repeat with the same id and payload changes nothing, so after any failure send the same body again.
+        Sign each id once, and save that body before you send it. What is signed anew may be taken for a new command.
       requestBody:
         required: true
         content:
@@ -396,9 +397,9 @@ paths:
       description: |
         Call it with no cursor, and then with each cursor in each answer's `next`. A shard's feed is at its end for now when `next` is
         the cursor that was given. Call it with no cursor now and then, for the shards of new sites.
-        After a restore or an unsafe recovery, a cursor begins again. If its shard came from a split that was lost, it is refused:
-        drop your cursors, and call with none. A caller that sends `wrenfield-timeout-ms`, but neither `user-agent`
-        nor `wrenfield-group-version`, is taken for 0.3.0's client, and gets that release's cursors, which may not notice a loss.
+        After a restore or an unsafe recovery, a cursor begins again. It is refused with `ForeignCursor` if its shard came from a split that was lost,
+        or if it names no history, as those of 0.3.0 do not. Then drop your cursors, and call with none. A caller that sends `wrenfield-timeout-ms`, but neither `user-agent`
+        nor `wrenfield-group-version`, is taken for 0.3.0's client, and gets that release's cursors, which a group that has had a loss refuses.
       parameters: [{ name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }]
       responses: *commands
 
@@ -1104,6 +1105,7 @@ components:
       properties:
         results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. It is left out if false." }
         last_missed: { type: string, description: "With `results_missed`, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than in its first `now`." }
+        unsure_before_ms: { $ref: "#/components/schemas/Time", description: "Of a status: one of the mailboxes may have lost or forgotten a command that was signed before this, and would take it for a new one if it were signed anew." }
         now: { type: string, description: "Of the feed, with no cursor: the place that every shard has reached. It is only to be compared with `last_missed`." }
         commands:
           type: array

@@ -12,7 +12,7 @@ from time import time as now
 
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from readers import Reader, repeat
+from readers import Reader, Refused, repeat
 from world import Record, World, spawn
 
 DISPATCH = "dispatch"
@@ -46,7 +46,13 @@ class Caller(Reader):
         behind = set(feed["cursors"])
         while behind:
             asked, cursor = now(), behind.pop()
-            page = self.call("commands/feed", cursor=cursor)
+            try:
+                page = self.call("commands/feed", cursor=cursor)
+            except Refused as refused:
+                # One from before an upgrade names no history. After a loss, the guide says to begin again.
+                if refused.status == 400 and cursor.count("-") == 1:
+                    feed.update(roots=set(), cursors=set())
+                raise
             if told := self.told(page):
                 self.record("mail_page", t0=asked, feed=feed["id"], told=told, host=self.host)
             feed["latest"].update({(it["v"], it["id"]): it for it in told})

@@ -37,7 +37,8 @@ def set_clocks(fast, is_quiet=False):
 
 
 def send(text):
-    group.must("command", "send", "van", "--key", text, "--payload", text)
+    new = ["--new"] * ("later" in sys.argv)  # That sender's first command comes after a loss.
+    group.must("command", "send", "van", "--key", text, "--payload", text, *new)
 
 
 def answer(text):

@@ -3,14 +3,15 @@
 restore:  clocks were an hour fast in the history that a restore loses, so new changes have lower numbers than the cursor.
 late:     the same, but the reader returns only once the new history has passed its cursor.
 behind:   the same, and new results are forgotten before it returns. It must say so.
-unnamed:  the same as the first, for 0.2.0's client, whose cursors cannot name a history.
-unnamed-late: that client returns late.
+unnamed:  the same as the first, with cursors of 0.3.0, which name no history. The API must refuse them.
+unnamed-late: their reader returns late.
 recovery: an unsafe recovery loses a result. Group time may go back then too, so the feed must begin again.
 split:    clocks are right, and the reader has had 40 results, of which 8 are forgotten. A restore loses only a split.
 pushed:   the same with no split. The van's next command pushes out a result that the reader has had.
 unread:   the same, but the reader had not had that result. It must say so."""
 
 import sys
+from pathlib import Path
 
 from group import is_refused, need, verdict
 from https import call
@@ -52,14 +53,11 @@ def read_a_lost_result():
     need("lost" in reader.given(), "the lost result")
 
 
-def as_an_old_client(cursor):
-    path, headers = f"/v1/commands/feed?cursor={cursor}", {"wrenfield-timeout-ms": "10000"}
-    answer = {}
-    wait_for(
-        "a page",
-        lambda: answer.update([call(group, 1, "admin", "GET", path, headers=headers)]) or 200 in answer,
-    )
-    return answer[200]
+def ask_for(cursor):
+    answers = []
+    ask = lambda: call(group, 1, "admin", "GET", f"/v1/commands/feed?cursor={cursor}")
+    wait_for("an answer", lambda: answers.append(ask()) or answers[-1][0] not in (0, 503))
+    return answers[-1]
 
 
 if mode in ("split", "pushed"):
@@ -97,13 +95,13 @@ if mode == "behind":
         not is_refused(say(group, *reader.feed), "were forgotten"), f"it has {len(reader.given())} results"
     )
 elif mode.startswith("unnamed"):
-    words = open(f"{group.root}/cursors").read().split()
-    places = [it.split("/")[0].split("-") for it in words]
-    pages = [as_an_old_client(f"{it[0]}-{it[-1]}") for it in places]
-    results = sum("result" in it for page in pages for it in page["commands"])
-    cursors = [it for page in pages for it in page["next"]]
-    verdict(
-        results < 2 or any(it.count("-") != 1 for it in cursors), f"{results} results, and then {cursors}"
-    )
+    file = Path(group.root, "cursors")
+    places = [it.split("/")[0].split("-") for it in file.read_text().split()]
+    cursors = [f"{it[0]}-{it[-1]}" for it in places]
+    file.write_text("\n".join(cursors))
+    answers = [ask_for(it) for it in cursors if not it.endswith("-0")]
+    need(answers, "a cursor that has moved")
+    if any(status != 400 or "begin again" not in page["error"] for status, page in answers):
+        verdict(True, f"they were not refused: {answers}")
 group.must(*reader.feed)
 verdict({"old", "new"} - reader.given(), f"the reader has {sorted(reader.given())}")

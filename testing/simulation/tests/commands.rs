@@ -281,20 +281,31 @@ fn a_cancelled_command_is_not_taken_again_after_its_expiry() {
     assert_eq!(submit(&mut world, &again), [Some(Refused::TooOld)]);
 }
 
+/// What a sender that has no record of this command is told when it looks for it.
+fn unsure_before(world: &mut World, sending: &Sending) -> Option<keys::WallTime> {
+    let request = mail::Request::Act {
+        action: Action::Look,
+        id: Some(sending.heading.id),
+        vehicles: vec![world.session_of(0)],
+        only_from: None,
+    };
+    world.call_mailboxes(request).unsure_before
+}
+
+/// Bug 901.
 #[test]
-#[should_panic(expected = "a repeat was taken as new")]
-fn known_issue_901_a_key_is_forgotten_once_1024_more_have_ended_in_the_same_way() {
+fn a_mailbox_that_has_had_no_room_for_a_key_says_so_and_still_refuses_a_copy() {
     let mut world = small(38);
     let first = world.sign_command([0], "interval", b"1", HOUR);
     submit(&mut world, &first);
-    (0..1100).for_each(|_| _ = send(&mut world, 0, "interval", b"2"));
+    (0..100).for_each(|_| _ = send(&mut world, 0, "interval", b"2"));
+    assert_eq!(unsure_before(&mut world, &first), None);
+    (0..1000).for_each(|_| _ = send(&mut world, 0, "interval", b"2"));
 
-    let again = sign_again(&mut world, &first);
-    assert_ne!(
-        submit(&mut world, &again),
-        [None],
-        "a repeat was taken as new"
-    );
+    assert!(unsure_before(&mut world, &first) > Some(first.heading.issued));
+    assert_eq!(submit(&mut world, &first), [Some(Refused::TooOld)]);
+    // This is the limit that the guide gives.
+    repeat(&mut world, &first);
 }
 
 #[test]
@@ -1152,40 +1163,36 @@ fn a_copy_of_a_command_that_was_lost_with_its_cancel_is_held_and_a_new_command_i
     }
 }
 
+/// Bug 1900. That it is then carried out is the limit that the guide gives.
 #[test]
-#[should_panic(expected = "a cancelled command was handed over")]
-fn known_issue_1900_a_command_that_was_lost_with_its_cancel_is_held_if_it_is_signed_anew() {
-    let (mut world, first) = lose_a_cancel(47, true);
-    repeat(&mut world, &first);
-    drive(&mut world, 0);
-    assert!(
-        world.commands_handed_to(0).is_empty(),
-        "a cancelled command was handed over"
-    );
+fn a_mailbox_says_that_it_may_have_lost_a_cancel_and_takes_what_is_signed_anew_for_a_new_command() {
+    for by_a_restore in [true, false] {
+        let (mut world, first) = lose_a_cancel(47, by_a_restore);
+        assert!(unsure_before(&mut world, &first) > Some(first.heading.issued));
+        repeat(&mut world, &first);
+        assert_eq!(states(&mut world, 0), [State::Queued]);
+    }
 }
 
+/// Bug 1763, likewise.
 #[test]
-#[should_panic(expected = "the newer value was replaced")]
-fn known_issue_1763_the_repeat_of_a_setting_that_a_restore_lost_replaces_no_newer_value() {
+fn a_mailbox_says_that_it_may_have_lost_a_setting_and_takes_what_is_signed_anew_for_the_newest_value()
+ {
     let (mut world, first) = lose_a_command(46, true);
     send(&mut world, 0, "door", b"lock");
+    assert!(unsure_before(&mut world, &first) > Some(first.heading.issued));
     repeat(&mut world, &first);
-    assert!(
-        states(&mut world, 0)[0].is_pending(),
-        "the newer value was replaced"
-    );
+    assert_eq!(states(&mut world, 0), [State::Replaced, State::Queued]);
 }
 
+/// Bug 2104. It has the same bytes as a copy of a lost one.
 #[test]
-#[should_panic(expected = "a new command was held")]
-fn known_issue_2104_a_new_command_that_a_slow_clock_dates_before_a_loss_is_not_held() {
+fn a_new_command_that_a_slow_clock_dates_before_a_loss_is_shown_as_held_until_it_is_released() {
     let (mut world, first) = lose_a_cancel(47, true);
     let mut new = world.sign_command([0], "", b"honk", HOUR);
     new.heading.issued = first.heading.issued;
     submit(&mut world, &new);
-    assert_ne!(
-        states(&mut world, 0),
-        [State::Held],
-        "a new command was held"
-    );
+    assert_eq!(states(&mut world, 0), [State::Held]);
+    world.act_on(0, Action::Release, None);
+    assert_eq!(states(&mut world, 0), [State::Queued]);
 }

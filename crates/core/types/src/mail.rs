@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
-use directory::{Bucket, Directory};
+use directory::{Bucket, Directory, GroupVersion};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{CommandId, CommandSignature, Handled, RootPublic, SessionId, ShardId};
@@ -306,6 +306,10 @@ pub struct Answer {
     /// For the same: the place that the feed had reached when it last forgot a result from after the cursor.
     #[serde(with = "directory::since_v3")]
     pub last_missed: Option<Cursor>,
+    /// For [`Action::Look`]: one of the mailboxes may lack the id of a command that was signed before this, and would take
+    /// it for a new one if it were signed anew.
+    #[serde(with = "directory::since_v4::hint")]
+    pub unsure_before: Option<WallTime>,
 }
 
 /// A place among the changes to one shard's mailboxes.
@@ -373,6 +377,14 @@ impl Cursor {
             after,
             reading: None,
         }
+    }
+
+    /// Whether it would have to be refused after a loss, since it does not say which history it is a place in. The start
+    /// of a root is the same in all. Before group version 4 no cursor says, so there would be no way on.
+    pub fn lacks_its_history(&self, directory: &Directory) -> bool {
+        self.reading.is_none()
+            && (self.after > 0 || !self.shard.is_root())
+            && directory.group_version() >= GroupVersion::V4
     }
 }
 

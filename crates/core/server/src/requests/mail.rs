@@ -17,7 +17,9 @@ pub(super) fn logs_for(
         return request.vehicles().into_iter().map(log_of).collect();
     };
     let (layout, log) = (&directory.layout, LogId::Shard(cursor.shard));
-    let is_outdated = (cursor.reading).is_some_and(|it| it.is_from_before_a_loss(directory));
+    // Only a shard knows whether the group has been restored, but every restore begins a series.
+    let is_outdated = (cursor.reading).is_some_and(|it| it.is_from_before_a_loss(directory))
+        || cursor.lacks_its_history(directory) && directory.latest_series() > 0;
     let is_its_own =
         |bucket| (cursor.reading).is_none_or(|it| it.bucket == Reading::number_of(bucket));
     match layout.shards.get(&cursor.shard) {
@@ -57,6 +59,7 @@ pub(super) struct Gathered {
     outcomes: Vec<Outcome>,
     next: Vec<Cursor>,
     last_missed: Option<Cursor>,
+    unsure_before: Option<keys::WallTime>,
 }
 
 impl Gathered {
@@ -64,6 +67,7 @@ impl Gathered {
         self.outcomes.extend(answer.outcomes);
         self.next.extend(answer.next);
         self.last_missed = self.last_missed.max(answer.last_missed);
+        self.unsure_before = self.unsure_before.max(answer.unsure_before);
     }
 
     /// Every call is safe to repeat, so unless all its vehicles have an answer its caller is told to try again.
@@ -77,6 +81,7 @@ impl Gathered {
             mut outcomes,
             next,
             last_missed,
+            unsure_before,
         } = self;
         if let Some(&log) = silent {
             return Err(Refusal::Unavailable(log));
@@ -95,6 +100,7 @@ impl Gathered {
             outcomes,
             next,
             last_missed,
+            unsure_before,
         }))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use api::{
-    Identity,
+    Identity, Problem,
     commands::{Commands, CursorText, FeedQuery, Selection, SignedCommand},
 };
 use axum::{
@@ -14,7 +14,7 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 use server::{
-    Request,
+    Refusal, Request,
     mail::{self, Action, Cursor, MAX_VEHICLES_IN_A_CALL, Sender, Sending},
 };
 use wire::SessionId;
@@ -140,7 +140,7 @@ async fn feed(
     if let Some(CursorText(cursor)) = cursor {
         let only_from = sender_of(&caller);
         let request = Request::Mail(mail::Request::Follow { cursor, only_from });
-        let mut answer: mail::Answer = caller.ask(request).await?;
+        let mut answer: mail::Answer = caller.try_ask(request).await?.map_err(with_a_way_on)?;
         if old_readers::may_be_an_old_client(&headers) {
             answer.next.iter_mut().for_each(|it| it.reading = None);
         }
@@ -157,6 +157,20 @@ async fn feed(
         ..Commands::default()
     };
     Ok(Json(page).into_response())
+}
+
+fn with_a_way_on(refusal: Refusal) -> Failure {
+    if refusal != Refusal::ForeignCursor {
+        return refusal.into();
+    }
+    let error = "that cursor may be from another group, or from a history that a restore or an unsafe recovery has lost, \
+                 so it could skip results. Drop your cursors, and begin again with none";
+    let problem = Problem {
+        error: error.into(),
+        refusal: Some(refusal),
+        parts: Vec::new(),
+    };
+    Failure::of(StatusCode::BAD_REQUEST, problem)
 }
 
 async fn ask(caller: &Caller, request: mail::Request) -> Reply {

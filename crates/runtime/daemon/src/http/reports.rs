@@ -288,10 +288,11 @@ pub async fn feed_page(
 /// The [`Cursor::list`] of those that follow `cursor`. It is refused if it has passed over some of the caller's vehicles.
 fn list_for(cursor: Cursor, caller: &Caller) -> Result<u64, Failure> {
     let scope = &caller.holder.scope;
-    // Before that, another server might not read the cursor.
-    let is_read_by_all =
-        cursor.list != 0 || caller.directory()?.group_version() >= GroupVersion::V4;
-    let list = if is_read_by_all { scope.list_id() } else { 0 };
+    let list = match scope.list_id() {
+        // Another server might not read the cursor.
+        1.. if cursor.list == 0 && caller.directory()?.group_version() < GroupVersion::V4 => 0,
+        list => list,
+    };
     let resume = || Some(Box::new(Cursor { list, ..cursor }));
     match scope.is_within(cursor.list) {
         true => Ok(list),

@@ -31,7 +31,7 @@ const BATCH_BYTES: u64 = 100;
 /// A pending letter counts for its longest result, which takes the place of its signature. So none is ever refused.
 pub const PENDING_LETTER_BYTES: u64 = LETTER_BYTES + MAX_RESULT_BYTES as u64;
 /// A first number takes 9 bytes that are not counted. This keeps them to 4 MiB, which a checkpoint has to spare.
-const MAX_BYTES_TO_NOTE_NUMBERS: u64 = 16 << 20;
+const MAX_FIRST_NUMBERS: usize = (4 << 20) / 9;
 /// A page of a split stops after the session that takes its mail beyond this.
 const PAGE_BYTES: u64 = 128 << 10;
 
@@ -443,14 +443,16 @@ impl Mailboxes {
                     Forgetting { at, result, first },
                 ));
             }
-            Change::NoteFirstNumbers(()) if self.totals.bytes <= MAX_BYTES_TO_NOTE_NUMBERS => {
+            Change::NoteFirstNumbers(()) => {
                 let letters =
                     (self.mailboxes.values_mut()).flat_map(|it| &mut Arc::make_mut(it).letters);
-                for letter in letters.filter(|it| it.progress.result.is_some()) {
-                    letter.first_fed.get_or_insert(letter.change);
+                let mut room = 0..MAX_FIRST_NUMBERS;
+                for letter in letters {
+                    let first = letter.first_fed.unwrap_or(letter.change);
+                    letter.first_fed = (letter.progress.result.is_some() && room.next().is_some())
+                        .then_some(first);
                 }
             }
-            Change::NoteFirstNumbers(()) => {}
         }
     }
 
@@ -743,9 +745,9 @@ mod tests {
         assert_that_a_result_keeps_its_first_number_at_a_loss(60_000);
     }
 
+    /// Bug 2202.
     #[test]
-    #[should_panic(expected = "it passes for unread")]
-    fn known_issue_2202_so_it_does_in_a_shard_that_is_over_half_full() {
+    fn so_it_does_in_a_shard_that_is_over_half_full() {
         assert_that_a_result_keeps_its_first_number_at_a_loss(70_000);
     }
 }

@@ -85,6 +85,11 @@ impl SpentIds {
                 .any(|(fate, until)| fate.may_have_arrived() && date < *until)
     }
 
+    /// Whether it has had no room for an id that it should still refuse.
+    pub fn has_overflowed(&self, date: WallTime) -> bool {
+        self.pushed_out.values().any(|until| date < *until)
+    }
+
     pub fn has(&self, id: CommandId, fate: Fate, date: WallTime) -> bool {
         self.with(id, date).any(|it| it.fate == fate)
     }

@@ -88,7 +88,8 @@ impl Feed {
         }
         let has_ended = reader.read(&mut cursors, self.follow, |page, cursors, has_missed| {
             if has_missed {
-                let missed = "some results were forgotten before this reader got them";
+                let missed =
+                    "some results were forgotten that this reader is not known to have got";
                 ensure!(
                     self.skip_lost,
                     "{missed}; to go on without them, give --skip-lost"
@@ -203,7 +204,7 @@ impl<'a> Reader<'a> {
         let (began, shard) = (Instant::now(), cursor.shard);
         let root = roots
             .iter()
-            .find(|it| it.0.shard != shard && it.0.shard.prefix() == shard.prefix());
+            .find(|it| it.0 != cursor && it.0.shard.prefix() == shard.prefix());
         let root = root.filter(|_| !self.lost.contains(&shard));
         while began.elapsed() < TURN && cursors.contains_key(&cursor) && !self.is_stopped() {
             let call = |server: &Client| match (server.command_feed(Some(cursor)), root) {
@@ -212,7 +213,7 @@ impl<'a> Reader<'a> {
             };
             let page = match self.group.attempt(&mut self.said_at, call)? {
                 Some(Ok(page)) => page,
-                // A restore has lost the split, and gives every command again. The root leads to whichever shards have them.
+                // A loss may have taken the cursor's place or its split. The root leads to whichever shards have the commands now.
                 Some(Err(root)) => {
                     let lost = cursors.extract_if(.., |it, _| it.shard.prefix() == shard.prefix());
                     let (root, excused) = back_to(root, lost.collect());
@@ -256,7 +257,8 @@ fn back_to(mut root: Cursor, lost: Cursors) -> (Cursor, Option<u64>) {
     let least = readings.min_by_key(|it| it.map(|it| it.had)).flatten();
     root.reading = least.map(|it| Reading { bucket, ..it });
     let read = (lost.iter()).map(|(it, excused)| it.after.max(excused.unwrap_or(0)));
-    (root, read.min())
+    // Numbers from an unknown history may be later than anything that has been forgotten in this one.
+    (root, least.and(read.min()))
 }
 
 fn parse(word: &str) -> anyhow::Result<(Cursor, Option<u64>)> {

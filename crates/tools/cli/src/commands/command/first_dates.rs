@@ -1,23 +1,25 @@
 //! The dates with which a sender first signed each command, so that a repeat is a copy of the first.
 //!
 //! A mailbox forgets ids, and a restore may lose them. It can then tell a repeat from a new command only by its dates,
-//! which nobody but the sender still knows. See journal/commands-that-a-restore-lost.md.
+//! which nobody but the sender still knows. Signatures are deterministic, so the same dates give the same bytes.
+//! See journal/a-command-is-signed-once.md.
 
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
-use wire::{Command, SessionId};
+use wire::{Command, CommandId, SessionId};
 use xxhash_rust::xxh3::xxh3_128;
 
 const NEWER: &str = "sent";
 const OLDER: &str = "sent.old";
-/// A hash of the command and the vehicle, and then the two dates.
+/// A hash of the id and the vehicle, part of the command's fingerprint, and then the two dates.
 const ENTRY_BYTES: usize = 32;
+const HASH_BYTES: usize = 12;
 /// Then the newer file replaces the older. It is enough for one command to each of two million vehicles.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 
@@ -33,24 +35,42 @@ impl Dates {
         issued_ms: 0,
         expires_ms: 0,
     };
+
+    fn of(entry: &[u8; ENTRY_BYTES]) -> Self {
+        let number = |nth: usize| u64::from_le_bytes(entry.as_chunks().0[nth]);
+        Self {
+            issued_ms: number(2),
+            expires_ms: number(3),
+        }
+    }
 }
 
 /// Those of one command, in its sender's folder.
 pub struct FirstDates {
     folder: PathBuf,
-    fingerprint: u64,
+    id: CommandId,
+    fingerprint: [u8; 4],
+}
+
+/// What was first signed under an id, for one vehicle.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum First {
+    Same(Dates),
+    /// It had another payload or setting.
+    Another,
 }
 
 impl FirstDates {
     pub fn of(command: &Command<'_>, folder: &Path) -> Self {
         Self {
             folder: folder.into(),
-            fingerprint: command.fingerprint(),
+            id: command.id,
+            fingerprint: (command.fingerprint() as u32).to_le_bytes(),
         }
     }
 
     /// What was last saved for each of these vehicles.
-    pub fn load(&self, sessions: &[SessionId]) -> io::Result<HashMap<SessionId, Dates>> {
+    pub fn load(&self, sessions: &[SessionId]) -> io::Result<HashMap<SessionId, First>> {
         let wanted = HashMap::<_, _>::from_iter(sessions.iter().map(|it| (self.hash(*it), *it)));
         let mut found = HashMap::new();
         // In this order, an entry is found even if another process renames its file meanwhile.
@@ -60,17 +80,41 @@ impl FirstDates {
                 read => read?,
             };
             for entry in bytes.as_chunks::<ENTRY_BYTES>().0.iter().rev() {
-                if let Some(session) = wanted.get(&entry[..16]) {
-                    let number = |nth: usize| u64::from_le_bytes(entry.as_chunks().0[nth]);
-                    found.entry(*session).or_insert(Dates {
-                        issued_ms: number(2),
-                        expires_ms: number(3),
+                if let Some(session) = wanted.get(&entry[..HASH_BYTES]) {
+                    found.entry(*session).or_insert(match Dates::of(entry) {
+                        Dates::NONE => None,
+                        dates if entry[HASH_BYTES..16] == self.fingerprint => {
+                            Some(First::Same(dates))
+                        }
+                        _ => Some(First::Another),
                     });
                 }
             }
         }
-        found.retain(|_, it| *it != Dates::NONE);
-        Ok(found)
+        Ok(HashMap::from_iter(
+            found
+                .into_iter()
+                .filter_map(|(session, it)| Some((session, it?))),
+        ))
+    }
+
+    /// When the oldest command that the folder has was signed. It knows nothing of what was signed before.
+    pub fn begin_ms(&self) -> io::Result<Option<u64>> {
+        for name in [OLDER, NEWER] {
+            let mut entry = [0; ENTRY_BYTES];
+            match File::open(self.folder.join(name)).and_then(|mut it| it.read_exact(&mut entry)) {
+                Ok(()) if Dates::of(&entry) != Dates::NONE => {
+                    return Ok(Some(Dates::of(&entry).issued_ms));
+                }
+                Err(error)
+                    if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Call before any server sees the command.
@@ -78,6 +122,7 @@ impl FirstDates {
         let mut entries = Vec::new();
         for session in sessions {
             entries.extend(self.hash(*session));
+            entries.extend(self.fingerprint);
             entries.extend(dates.issued_ms.to_le_bytes());
             entries.extend(dates.expires_ms.to_le_bytes());
         }
@@ -112,13 +157,9 @@ impl FirstDates {
         }
     }
 
-    fn hash(&self, session: SessionId) -> [u8; 16] {
-        xxh3_128(
-            [self.fingerprint, session.0]
-                .map(u64::to_le_bytes)
-                .as_flattened(),
-        )
-        .to_le_bytes()
+    fn hash(&self, session: SessionId) -> [u8; HASH_BYTES] {
+        let hash = xxh3_128(&[&self.id.0[..], &session.0.to_le_bytes()].concat());
+        hash.to_le_bytes().as_chunks().0[0]
     }
 }
 
@@ -129,10 +170,12 @@ mod tests {
     #[test]
     fn dates_outlast_a_torn_entry_and_a_full_file_and_are_no_other_commands() {
         let folder = tempfile::tempdir().unwrap();
-        let of = |fingerprint| FirstDates {
+        let of = |id| FirstDates {
             folder: folder.path().into(),
-            fingerprint,
+            id: CommandId([id; _]),
+            fingerprint: [1; _],
         };
+        assert_eq!(of(7).begin_ms().unwrap(), None);
         let dates = |it: SessionId| Dates {
             issued_ms: it.0,
             expires_ms: it.0 + 9,
@@ -146,9 +189,18 @@ mod tests {
 
         assert_eq!(
             of(7).load(&sessions).unwrap(),
-            sessions.map(|it| (it, dates(it))).into()
+            sessions.map(|it| (it, First::Same(dates(it)))).into()
         );
         assert!(of(7).load(&[SessionId(4)]).unwrap().is_empty());
         assert!(of(8).load(&sessions).unwrap().is_empty());
+        assert_eq!(of(8).begin_ms().unwrap(), Some(1));
+        let another = FirstDates {
+            fingerprint: [2; _],
+            ..of(7)
+        };
+        assert_eq!(
+            another.load(&sessions).unwrap(),
+            sessions.map(|it| (it, First::Another)).into()
+        );
     }
 }

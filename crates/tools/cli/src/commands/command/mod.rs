@@ -2,6 +2,7 @@
 
 mod feed;
 mod first_dates;
+mod repeats;
 mod send;
 mod tally;
 mod vehicles;

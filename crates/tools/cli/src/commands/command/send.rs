@@ -4,9 +4,8 @@ use std::{
     fs::File,
     io::Read,
     num::NonZeroU32,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
-        Once,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
@@ -22,10 +21,7 @@ use authority::Paths;
 use wire::{MAX_COMMAND_BYTES, SessionId};
 
 use super::{
-    Tally, Which,
-    first_dates::{Dates, FirstDates},
-    sender_folder,
-    vehicles::Vehicles,
+    Tally, Which, first_dates::Dates, repeats::Repeats, sender_folder, vehicles::Vehicles,
 };
 use crate::{
     group::{Group, Target},
@@ -62,6 +58,12 @@ pub struct Send {
     expires: Duration,
     #[command(flatten)]
     which: Which,
+    /// Say that this --key or --id has never been sent, where neither the sender's folder nor the mailbox can tell
+    // It lets a new folder send just after a restore. Off by default, since the repeat of a cancelled command would then be
+    // carried out. Turn it on once you have been refused, for a key that you know is new. See
+    // journal/a-command-is-signed-once.md.
+    #[arg(long)]
+    new: bool,
     /// Queue it for at most this many vehicles a second, in the order of the list [default: no limit]
     #[arg(long, value_name = "N")]
     rate: Option<NonZeroU32>,
@@ -101,6 +103,7 @@ impl Send {
             // So that a call's vehicles are in one shard. Splits go by the low bits.
             sessions.sort_unstable_by_key(|it| (it.prefix(), it.0.reverse_bits()));
         }
+        let repeats = Repeats::load(&command, &sessions, &folder)?;
         if list.is_from_a_file {
             eprintln!("sending {id} to {}", text::count(sessions.len(), "vehicle"));
         }
@@ -113,7 +116,7 @@ impl Send {
         let queued = self.queue(
             command,
             &sessions,
-            (&signer, &folder),
+            (&signer, &repeats),
             &group,
             &mut tally,
             &stop,
@@ -165,19 +168,14 @@ impl Send {
         &self,
         command: Command<'_>,
         sessions: &[SessionId],
-        (signer, folder): (&Signer, &Path),
+        (signer, repeats): (&Signer, &Repeats<'_>),
         group: &Group,
         tally: &mut Tally,
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
         let size = (self.rate).map_or(usize::MAX, |it| it.get().div_ceil(CALLS_A_SECOND) as usize);
         let size = size.min(MAX_VEHICLES_IN_A_CALL);
-        let first_dates = FirstDates::of(&command, folder);
-        let mut earlier = (first_dates.load(sessions))
-            .with_context(|| format!("cannot read what has been sent from {}", folder.display()))?;
-        // A date from a clock that has since been mended would outrank the values that follow it.
-        let now_ms = times::now().0;
-        earlier.retain(|_, it| it.issued_ms <= now_ms);
+        let earlier = &repeats.dates;
         let life_ms = self.expires.as_millis() as u64;
         if earlier
             .values()
@@ -194,18 +192,15 @@ impl Send {
         let gap =
             (self.rate).map(|it| Duration::from_secs(size.min(sessions.len()) as u64) / it.get());
         let is_a_list = tally.list.is_from_a_file;
-        let warning = Once::new();
-        let save = |sessions: &[SessionId], dates| {
-            // Credentials are often mounted read-only, and must still send.
-            if let Err(error) = first_dates.save(sessions, dates) {
-                let folder = folder.display();
-                warning.call_once(|| eprintln!(
-                    "warning: cannot save the command's dates in {folder}: {error}; if a restore loses it, its repeat will pass for a new command"
-                ));
-            }
-        };
+        let is_named = self.which.key.is_some() || self.which.id.is_some();
+        let must_look = is_named && !self.new && !repeats.knows_all_that_may_live();
         let call = |group: &mut Group, sessions: &[SessionId]| {
             let first = earlier.get(&sessions[0]).copied();
+            if first.is_none() && must_look {
+                let look =
+                    |it: &api::Client| it.act_on_command(Action::Look, Some(command.id), sessions);
+                repeats.ensure_it_is_new(&ask(group, is_a_list, look)?)?;
+            }
             // Each is dated as it goes, or a slow list's last would seem older than commands that had come meanwhile.
             let issued_ms = times::now().0;
             let dates = first.unwrap_or(Dates {
@@ -213,7 +208,7 @@ impl Send {
                 expires_ms: issued_ms + life_ms,
             });
             if first.is_none() {
-                save(sessions, dates);
+                repeats.save(sessions, dates)?;
             }
             let command = Command {
                 issued_ms: dates.issued_ms,
@@ -226,10 +221,7 @@ impl Send {
                 copies += 1;
                 server.send_command(&signed)
             };
-            let answer = match is_a_list {
-                true => group.insist(send)?,
-                false => group.ask(send)?,
-            };
+            let answer = ask(group, is_a_list, send)?;
             // If its only copy has left no trace, the next is no repeat.
             let refused = answer
                 .refused
@@ -237,7 +229,7 @@ impl Send {
                 .filter(|it| it.reason != Refused::TooOld);
             let refused = Vec::from_iter(refused.map(|it| it.session));
             if copies == 1 && !refused.is_empty() {
-                save(&refused, Dates::NONE);
+                repeats.save(&refused, Dates::NONE)?;
             }
             Ok(answer)
         };
@@ -267,6 +259,18 @@ impl Send {
             drop(answers);
             gather(answered, calls.len(), stop, tally)
         })
+    }
+}
+
+/// A list outlasts any outage.
+fn ask(
+    group: &mut Group,
+    is_a_list: bool,
+    call: impl FnMut(&api::Client) -> Result<Commands, api::Error>,
+) -> anyhow::Result<Commands> {
+    match is_a_list {
+        true => group.insist(call),
+        false => group.ask(call),
     }
 }
 

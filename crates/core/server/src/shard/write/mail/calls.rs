@@ -60,6 +60,14 @@ impl Leader {
         }
         own.retain(|it| self.stage.accepts(*it));
         own.iter().for_each(|it| self.tidy_mailbox(*it, view, cx));
+        let is_a_look = matches!(
+            request,
+            Request::Act {
+                action: Action::Look,
+                ..
+            }
+        );
+        let unsure_before = is_a_look.then(|| self.unsure_before(&own, view)).flatten();
         let outcomes = match request {
             Request::Send(sending) => self.send(sending, view, cx)?,
             Request::Act {
@@ -79,6 +87,13 @@ impl Leader {
                 };
                 own.into_iter().map(act).collect()
             }
+            Request::Follow { cursor, .. }
+                if cursor.lacks_its_history(cx.directory())
+                    && (self.last_loss(view).is_some()
+                        || cx.layout().unsafe_recoveries.count > 0) =>
+            {
+                return Some(Reply::Answer(Err(crate::Refusal::ForeignCursor)));
+            }
             Request::Follow { cursor, only_from } => {
                 let (id, only_from) = (None, only_from.as_deref());
                 let page = self.follow(*cursor, Wanted { id, only_from }, view, cx)?;
@@ -91,6 +106,7 @@ impl Leader {
         }
         Some(Reply::Answer(Ok(crate::Answer::Mail(Answer {
             outcomes,
+            unsure_before,
             ..Answer::default()
         }))))
     }
@@ -388,7 +404,7 @@ impl Leader {
         }
         let reading = cursor.reading.or(Some(ours));
         Cursor {
-            reading: reading.filter(|_| self.ledger.version >= GroupVersion::V4),
+            reading: reading.filter(|_| directory.group_version() >= GroupVersion::V4),
             ..cursor
         }
     }
@@ -407,10 +423,15 @@ impl Leader {
             Stage::Closed {
                 bucket, children, ..
             } => {
+                // Another history may give the same ids to other children.
+                let directory = cx.directory();
+                let may_name_it = directory.group_version() >= GroupVersion::V4;
+                let reading =
+                    (cursor.reading).or(may_name_it.then(|| Reading::new(bucket, directory)));
                 let halves = children.into_iter().zip(bucket.halves()?);
                 let next = halves.map(|(child, half)| {
                     let (shard, bucket) = (child.id, Reading::number_of(half));
-                    let reading = cursor.reading.map(|it| Reading { bucket, ..it });
+                    let reading = reading.map(|it| Reading { bucket, ..it });
                     Cursor {
                         shard,
                         reading,
@@ -467,6 +488,7 @@ impl Leader {
             outcomes,
             next,
             last_missed,
+            unsure_before: None,
         })
     }
 }

@@ -59,8 +59,16 @@ impl Leader {
             return handled != Handled::Done || self.adopt_result(session, id, result, view);
         };
         if !is_for(receipt, letter, its) {
-            return handled != Handled::Done
-                || self.adopt_result(session, inverted(id), result, view);
+            if handled != Handled::Done {
+                return true;
+            }
+            let (batch, is_pending) = (letter.batch, letter.is_pending());
+            let is_kept = self.adopt_result(session, inverted(id), result, view);
+            if is_kept && is_pending && receipt.digest.is_empty() && self.last_loss(view).is_some()
+            {
+                self.reject_as_a_repeat(session, batch, view);
+            }
+            return is_kept;
         }
         let (batch, state) = (letter.batch, letter.progress.state);
         let is_full = boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;

@@ -71,6 +71,36 @@ impl Leader {
         })
     }
 
+    /// See [`types::mail::Answer::unsure_before`].
+    pub(super) fn unsure_before(
+        &self,
+        sessions: &[SessionId],
+        view: &LeaderView<'_>,
+    ) -> Option<WallTime> {
+        let mailboxes = sessions.iter().filter_map(|it| self.mail.boxes.of(*it));
+        let overflowed = mailboxes.filter(|it| it.spent.has_overflowed(view.date));
+        let lost = (view.time < self.end_of_doubt(view)).then(|| self.date_of_last_loss(view));
+        overflowed.map(|it| it.forgotten.0).chain(lost).max()
+    }
+
+    /// For a pending letter whose id its vehicle has finished in a lost history, without saying whose command that was.
+    /// Such a vehicle would answer any sender's equal command with that result.
+    pub(super) fn reject_as_a_repeat(
+        &mut self,
+        session: SessionId,
+        batch: u64,
+        view: &LeaderView<'_>,
+    ) {
+        let may_have_arrived = true;
+        self.take_step(session, batch, Step::Hold { may_have_arrived }, view);
+        self.take_step(
+            session,
+            batch,
+            Step::Receipt(Handled::Repeat, Bytes::new()),
+            view,
+        );
+    }
+
     /// For a pending letter that was signed after a loss, but may repeat a command which the lost history offered.
     pub(super) fn presume_offered(
         &mut self,
