@@ -692,7 +692,8 @@ paths:
       summary: As a gateway, save reports for the vehicles that were given to it
       description: |
         Each part is judged by itself, and saves only the reports that follow the session's position. So a batch is safe to
-        repeat, at any server, and under a later `writer`. The status is 200 only if every part is on 3 servers in 2 sites.
+        repeat, at any server. The status is 200 only if every part is claimed, or is on 3 servers in 2 sites.
+        Claim each session first, by a part with nothing else, and give the `writer` of the answer in its later parts.
         A malformed batch saves nothing. Otherwise the status is 503 if a repeat may save the rest, or else 409, and the
         problem has `parts`. The body may be 1 MiB.
       requestBody:
@@ -701,29 +702,30 @@ paths:
           application/json:
             schema:
               type: object
-              required: [writer, parts]
+              required: [parts]
               properties:
                 writer:
                   type: integer
                   format: int64
                   minimum: 1
-                  description: A session takes nothing from a lower one than it has seen. At most 60 more than the date in seconds.
+                  description: Only for a gateway that chooses its own number, as it must until the group has version 4. At most 60 more than the date in seconds.
                 parts:
                   type: array
                   minItems: 1
                   maxItems: 4096
                   items:
                     type: object
-                    description: A session may come once. With nothing else, it fences earlier writers and asks for the position.
+                    description: A session may come once. With nothing else, it fences earlier writers and asks for the position, and for a `writer` if the batch has none.
                     required: [session]
                     properties:
                       session: { $ref: "#/components/schemas/Session" }
+                      writer: { type: integer, format: int64, minimum: 1, description: The number that the session was claimed under. It takes nothing from a lower one than it has seen. }
                       next: { type: integer, format: int64, minimum: 0, description: The sequence number of its first report. }
                       hash: { $ref: "#/components/schemas/RunningHash" }
                       reports: { type: array, maxItems: 255, items: { type: string, contentEncoding: base64, description: "1 to 1,024 bytes." } }
       responses:
         "200":
-          description: Every part is saved.
+          description: Every part is saved or claimed.
           content: { application/json: { schema: { type: object, required: [parts], properties: { parts: { $ref: "#/components/schemas/Outcomes" } } } } }
         default: { $ref: "#/components/responses/Problem" }
 
@@ -1179,11 +1181,11 @@ components:
         type: object
         required: [status]
         properties:
-          status: { enum: [saved, try_again, over_quota, passed, conflict, gap, fenced, not_given, revoked] }
-          next: { type: integer, format: int64, description: "With `saved`, `passed`, `conflict` and `gap`: how many reports the session has." }
+          status: { enum: [saved, try_again, over_quota, passed, conflict, gap, fenced, not_given, revoked, claimed, doubtful] }
+          next: { type: integer, format: int64, description: "With `saved`, `claimed`, `doubtful`, `passed`, `conflict` and `gap`: how many reports the session has." }
           hash: { $ref: "#/components/schemas/RunningHash" }
           retry_after_ms: { type: integer, format: int64, description: With `try_again` and `over_quota`. }
-          writer: { type: integer, format: int64, description: "With `fenced`: the one that has taken over. For a claim, which is a part with `next` 1099511627775 and a hash of zeros, it may be the caller's own number." }
+          writer: { type: integer, format: int64, description: "With `claimed`: the caller's number for that session. With `fenced`: the one that has taken over. For a part with `next` 1099511627775 and a hash of zeros, it may be the caller's own number." }
     Replacement:
       type: object
       required: [name, session, key, workshop, at_ms, first_seq, key_replacements, state, revoked]

@@ -5,7 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use server::{Answer, GatewayBatch, GatewayPart, PartOutcome, Request, ShardAnswer, ShardRequest};
+use server::{
+    Answer, GatewayBatch, GatewayPart, PartOutcome, Query, Request, ShardAnswer, ShardRequest,
+    Writer,
+};
 use wire::{Fingerprint, Position, PublicKey, SessionId, ShardId};
 use wrenfield_simulation::{Shape, SplitStep, World};
 
@@ -20,6 +23,8 @@ struct Van {
     session: SessionId,
     report: Bytes,
     writer: u32,
+    /// Whether the group issued that number.
+    is_issued: bool,
 }
 
 impl Van {
@@ -32,6 +37,7 @@ impl Van {
             session,
             report: report.into(),
             writer: 1,
+            is_issued: false,
         };
         van.give_to(DEPOT);
         van
@@ -55,7 +61,43 @@ impl Van {
     }
 
     fn send(&mut self, key: PublicKey, expected: Option<Position>, reports: u64) -> PartOutcome {
+        let writer = match self.is_issued && key == DEPOT {
+            true => Writer::Issued(self.writer),
+            false => Writer::OfBatch,
+        };
+        self.send_as(writer, key, expected, reports)
+    }
+
+    fn count(&mut self) -> u64 {
+        let summary = Request::Query(Query::Summary {
+            session: self.session,
+            by_admin: true,
+        });
+        match self.world.answer_to(summary) {
+            Ok(Answer::Summary(Some(it))) => it.reports,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn claim(&mut self) -> Position {
+        match self.send_as(Writer::Wanted, DEPOT, None, 0) {
+            PartOutcome::Claimed(writer, position) => {
+                (self.writer, self.is_issued) = (writer, true);
+                position
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn send_as(
+        &mut self,
+        writer: Writer,
+        key: PublicKey,
+        expected: Option<Position>,
+        reports: u64,
+    ) -> PartOutcome {
         let part = GatewayPart {
+            writer,
             session: self.session,
             key: Fingerprint::of(self.session, key),
             expected,
@@ -107,7 +149,18 @@ impl Van {
 /// Bugs 624, 1366 and 1711.
 #[test]
 fn each_report_is_saved_once_however_often_its_vehicle_is_taken_away_and_given_back() {
-    let (mut van, mut rng) = (Van::new(1), ChaCha8Rng::seed_from_u64(1));
+    lend_often(Van::new(1));
+}
+
+#[test]
+fn so_is_each_report_under_a_number_that_the_group_issued() {
+    let mut van = Van::new(1);
+    van.claim();
+    lend_often(van);
+}
+
+fn lend_often(mut van: Van) {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     let (mut from, mut made) = (Position::default(), 0);
     for round in 0..120 {
         let reports = rng.random_range(1..4);
@@ -119,8 +172,10 @@ fn each_report_is_saved_once_however_often_its_vehicle_is_taken_away_and_given_b
             let others = rng.random_range(0..4);
             van.lend(others);
             made += others;
-            van.writer += rng.random_range(0..2);
-            if rng.random() {
+            // A second question under a chosen number may be from a second process.
+            let restarts = rng.random::<bool>() && !van.is_issued;
+            van.writer += u32::from(restarts);
+            if rng.random() && (restarts || van.is_issued) {
                 van.ask(DEPOT);
             }
         }
@@ -129,7 +184,7 @@ fn each_report_is_saved_once_however_often_its_vehicle_is_taken_away_and_given_b
         }
         from = van.save(DEPOT, from, reports);
         made += reports;
-        assert_eq!(van.ask(DEPOT).next, made, "in round {round}");
+        assert_eq!(van.count(), made, "in round {round}");
     }
 }
 
@@ -162,4 +217,69 @@ fn a_first_part_that_never_came_is_not_taken_for_anothers_equal_report() {
     van.lend(1);
     van.ask(DEPOT);
     assert_eq!(van.save(DEPOT, Position::default(), 1).next, 2);
+}
+
+/// Bug 3001. Processes claim the van, lose answers and repeat parts in any order, and all their reports are alike.
+#[test]
+fn each_report_that_a_process_with_an_issued_number_is_told_of_is_its_own() {
+    let (mut van, mut rng) = (Van::new(4), ChaCha8Rng::seed_from_u64(4));
+    let mut processes = [(); 3].map(|()| (van.claim(), van.writer));
+    let (mut authors, mut doubts, mut repeats) = (Vec::new(), 0, 0);
+    for _ in 0..400 {
+        let nth = rng.random_range(0..processes.len());
+        let (from, writer) = &mut processes[nth];
+        van.writer = *writer;
+        match van.send(DEPOT, Some(*from), 1) {
+            PartOutcome::Saved(end, new) => {
+                authors.extend(vec![nth; new.into()]);
+                repeats += u32::from(new == 0);
+                assert_eq!(authors[from.next as usize], nth);
+                if rng.random() {
+                    *from = end;
+                }
+            }
+            PartOutcome::Fenced(_) if rng.random_bool(0.3) => {
+                van.claim();
+                *writer = van.writer;
+                van.world.run_for(Duration::from_secs(1));
+            }
+            PartOutcome::Fenced(_) => {}
+            PartOutcome::Doubtful(at) => (*from, doubts) = (at, doubts + 1),
+            PartOutcome::Passed(at) => *from = at,
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(doubts > 0 && repeats > 0);
+}
+
+/// Bug 3001.
+#[test]
+fn a_chosen_number_is_doubted_only_at_a_position_that_two_processes_may_have() {
+    let mut van = Van::new(5);
+    let twice = |van: &mut Van, from| [(); 2].map(|()| van.send(DEPOT, Some(from), 1));
+    let start = van.ask(DEPOT);
+    let one = van.save(DEPOT, start, 1);
+    assert_eq!(van.ask(DEPOT), one);
+    assert_eq!(twice(&mut van, start), [PartOutcome::Saved(one, 0); 2]);
+
+    // The answer and the question both gave this one out. No restart makes a repeat from there sure.
+    let two = van.save(DEPOT, one, 1);
+    for _ in 0..4 {
+        assert_eq!(twice(&mut van, one), [PartOutcome::Doubtful(two); 2]);
+        van.writer += 1;
+    }
+    let later = van.save(DEPOT, two, 1);
+    let end = van.save(DEPOT, later, 1);
+    assert_eq!(twice(&mut van, later), [PartOutcome::Saved(end, 0); 2]);
+
+    // A process that was fenced starts again, and repeats a part that its rival has matched.
+    van.writer += 1;
+    let rivals = van.save(DEPOT, end, 1);
+    van.writer -= 1;
+    assert!(matches!(
+        van.send(DEPOT, Some(end), 1),
+        PartOutcome::Fenced(_)
+    ));
+    van.writer += 2;
+    assert_eq!(van.send(DEPOT, Some(end), 1), PartOutcome::Doubtful(rivals));
 }

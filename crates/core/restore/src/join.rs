@@ -74,7 +74,7 @@ fn take_key(ours: &mut Session, theirs: &Session, may_be_new: bool) -> Option<bo
             Some(false)
         }
         // A gateway's stop would be at the wrong position.
-        Some(_) if ours.revoked || ours.has_a_writer() => None,
+        Some(_) if ours.revoked || ours.tenure().is_some() => None,
         Some(_) => {
             (ours.public_key, ours.generation) = (keys[1], theirs.generation);
             ours.revoked = theirs.revoked;

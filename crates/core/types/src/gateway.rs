@@ -1,13 +1,14 @@
 //! What a gateway asks a shard to save, and what becomes of it.
 
 use bytes::Bytes;
+use directory::since_v4;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, MAX_REPORT_BYTES, Position, SessionId};
 
 /// The parts of a gateway's batch that are for one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GatewayBatch {
-    /// Rises with each run of the gateway. A session takes nothing from a lower one than it has seen.
+    /// A number that the gateway chose, for the parts that have none of their own.
     pub writer: u32,
     /// Each is judged by itself.
     pub parts: Vec<GatewayPart>,
@@ -24,6 +25,32 @@ pub struct GatewayPart {
     pub expected: Option<Position>,
     /// In order.
     pub reports: Vec<Bytes>,
+    /// A session takes nothing from a lower number than it has seen.
+    #[serde(with = "since_v4")]
+    pub writer: Writer,
+}
+
+/// Which of a gateway's processes a part is from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writer {
+    /// [`GatewayBatch::writer`], which another process may have chosen too.
+    #[default]
+    OfBatch,
+    /// It asks for a number, and takes the session over.
+    Wanted,
+    /// The session gave it this one.
+    Issued(u32),
+}
+
+impl Writer {
+    /// For a part of `batch`.
+    pub fn number(self, batch: &GatewayBatch) -> Option<u32> {
+        match self {
+            Self::OfBatch => Some(batch.writer),
+            Self::Wanted => None,
+            Self::Issued(number) => Some(number),
+        }
+    }
 }
 
 impl GatewayPart {
@@ -36,6 +63,11 @@ impl GatewayPart {
         hash: [0; 16],
     };
 
+    /// Whether it expects [`Self::CLAIM`].
+    pub fn is_a_claim(&self) -> bool {
+        self.expected == Some(Self::CLAIM)
+    }
+
     /// What is wrong with it, if no shard could take it.
     pub fn fault(&self) -> Option<String> {
         let is_bad = |it: &&Bytes| !(1..=MAX_REPORT_BYTES).contains(&it.len());
@@ -46,6 +78,8 @@ impl GatewayPart {
             ))
         } else if self.reports.len() > Self::MAX_REPORTS {
             Some(format!("a part has at most {} reports", Self::MAX_REPORTS))
+        } else if self.writer == Writer::Wanted && self.expected.is_some() {
+            Some("it has no `writer`; a part with only a session is given one".into())
         } else {
             let lacks_a_position = self.expected.is_none() && !self.reports.is_empty();
             lacks_a_position.then(|| "a part with reports needs `next` and `hash`".into())
@@ -74,6 +108,10 @@ pub enum PartOutcome {
     OverQuota(u32),
     /// The part may or may not be saved, and should come again after this many milliseconds.
     TryAgain(u32),
+    /// The session belongs to the writer of this number, which nobody else is given.
+    Claimed(#[serde(serialize_with = "since_v4::variant")] u32, Position),
+    /// The session has the part's bytes up to here, but they may be another's, or lost. This try has saved nothing.
+    Doubtful(#[serde(serialize_with = "since_v4::variant")] Position),
 }
 
 impl PartOutcome {

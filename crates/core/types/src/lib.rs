@@ -35,7 +35,7 @@ pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence,
 pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, Flagged, LoggedReport, PartlyRead, ReportKey,
 };
-pub use gateway::{GatewayBatch, GatewayPart, PartOutcome};
+pub use gateway::{GatewayBatch, GatewayPart, PartOutcome, Writer};
 pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names};
 pub use namesake::Namesake;

@@ -6,7 +6,7 @@
 
 use std::{
     env, fs, thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use wire::{Position, SessionId};
@@ -17,7 +17,8 @@ use wrenfield_api::{
 
 const PARTS: usize = 2000;
 
-type Vehicle = (SessionId, Option<Position>);
+/// Once it has been claimed, with its writer's number and its position.
+type Vehicle = (SessionId, Option<(u32, Position)>);
 
 fn main() {
     let arguments = Vec::from_iter(env::args().skip(1));
@@ -32,15 +33,14 @@ fn main() {
     let mut fleet: Vec<Vehicle> =
         Vec::from_iter(fs::read_to_string(fleet).unwrap().lines().map(vehicle));
     let share = fleet.len().div_ceil(at_once.parse().unwrap());
-    let writer = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
     let mut pass = |until: Instant| {
         thread::scope(|scope| {
-            let run = |own| scope.spawn(|| send(&client, writer, own, until));
+            let run = |own| scope.spawn(|| send(&client, own, until));
             let threads = Vec::from_iter(fleet.chunks_mut(share).map(run));
             Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
         })
     };
-    // The first only asks for positions.
+    // The first only claims them.
     pass(Instant::now());
     let began = Instant::now();
     let mut batches = pass(began + Duration::from_secs(seconds.parse().unwrap()));
@@ -51,24 +51,24 @@ fn main() {
 }
 
 /// Goes through `vehicles` once, and again until the time is up. Gives each batch's wait and size.
-fn send(
-    client: &Client,
-    writer: u32,
-    vehicles: &mut [Vehicle],
-    until: Instant,
-) -> Vec<(Duration, usize)> {
+fn send(client: &Client, vehicles: &mut [Vehicle], until: Instant) -> Vec<(Duration, usize)> {
     let mut batches = Vec::new();
     while batches.is_empty() || Instant::now() < until {
         for some in vehicles.chunks_mut(PARTS) {
-            let parts = some
-                .iter()
-                .map(|&(id, at)| Part::new(id, at, Vec::from_iter(at.map(report))));
+            let parts = some.iter().map(|&(id, claim)| {
+                let (writer, at) = claim.unzip();
+                let part = Part::new(id, at, Vec::from_iter(at.map(report)));
+                Part { writer, ..part }
+            });
             let (parts, began) = (parts.collect(), Instant::now());
-            let batch = Batch { writer, parts };
+            let batch = Batch {
+                writer: None,
+                parts,
+            };
             for ((vehicle, part), saved) in
                 some.iter_mut().zip(&batch.parts).zip(save(client, &batch))
             {
-                let expected = vehicle.1.map(|it| it.after(&part.reports[0].0));
+                let expected = vehicle.1.map(|it| (it.0, it.1.after(&part.reports[0].0)));
                 assert!(expected.is_none_or(|it| it == saved), "a wrong position");
                 vehicle.1 = Some(saved);
             }
@@ -85,16 +85,17 @@ fn report(at: Position) -> Payload {
     Payload(bytes.into())
 }
 
-fn save(client: &Client, batch: &Batch) -> Vec<Position> {
-    let position = |outcome| match outcome {
-        Outcome::Saved(at) => Some(at.into()),
+fn save(client: &Client, batch: &Batch) -> Vec<(u32, Position)> {
+    let position = |(outcome, part): (Outcome, &Part)| match outcome {
+        Outcome::Saved(at) => part.writer.zip(Some(at.into())),
+        Outcome::Claimed { writer, at } => Some((writer, at.into())),
         Outcome::TryAgain { .. } | Outcome::OverQuota { .. } => None,
         refused => panic!("{refused:?}"),
     };
     loop {
         match client
             .save_batch(batch)
-            .map(|it| it.into_iter().map(position).collect())
+            .map(|it| it.into_iter().zip(&batch.parts).map(position).collect())
         {
             Ok(Some(positions)) => return positions,
             Err(error) if !error.is_transient() => panic!("{error}"),

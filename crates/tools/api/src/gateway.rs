@@ -18,23 +18,28 @@ pub const MAX_REPORTS_IN_A_PART: usize = types::GatewayPart::MAX_REPORTS;
 
 pub use keys::key_of_gateway as key_of;
 
-/// Reports for many vehicles. It is safe to repeat, at any server, and under a later `writer`.
+/// Reports for many vehicles. It is safe to repeat, at any server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
-    /// It must rise with each run of the gateway, and be at most 60 more than the date in seconds. The time of its start will do.
-    pub writer: u32,
+    /// For a gateway that chooses its own number: it must rise with each run, and be at most 60 more than the date in
+    /// seconds. With `None`, the group issues one for each session.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writer: Option<u32>,
     /// No session may come twice.
     pub parts: Vec<Part>,
 }
 
-/// One vehicle's next reports. With only a session, it takes that over for this writer, and asks where it stands.
+/// One vehicle's next reports. With only a session, it takes that over, and asks where it stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
     /// The vehicle's.
     #[serde(with = "as_text")]
     pub session: SessionId,
+    /// The number that the session was [claimed](Outcome::Claimed) under, unless the batch has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writer: Option<u32>,
     /// The sequence number of the first of `reports`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next: Option<u64>,
@@ -47,7 +52,7 @@ pub struct Part {
 }
 
 impl Part {
-    /// Takes the session over for this writer alone. The answer is [`Outcome::Gap`], with where it stands. It is
+    /// Takes the session over for the batch's writer alone. The answer is [`Outcome::Gap`], with where it stands. It is
     /// [`Outcome::Fenced`] if the session has seen this writer's number before, even in an earlier try of this claim.
     pub fn claim(session: SessionId) -> Self {
         Self::new(session, Some(types::GatewayPart::CLAIM), Vec::new())
@@ -57,6 +62,7 @@ impl Part {
     pub fn new(session: SessionId, position: Option<Position>, reports: Vec<Payload>) -> Self {
         Self {
             session,
+            writer: None,
             next: position.map(|it| it.next),
             hash: position.map(|it| RunningHash(it.hash)),
             reports,

@@ -35,6 +35,16 @@ pub enum Outcome {
         /// When the same part should come again.
         retry_after_ms: u32,
     },
+    /// The session has been taken over for the caller.
+    Claimed {
+        /// To give with each later part of that session. No other process has it.
+        writer: u32,
+        /// Where its first part belongs.
+        #[serde(flatten)]
+        at: Standing,
+    },
+    /// The session has the part's bytes up to here, but they may be another's, or lost. This try has saved nothing.
+    Doubtful(Standing),
 }
 
 /// Where a session stands.
@@ -68,6 +78,11 @@ impl From<PartOutcome> for Outcome {
             PartOutcome::Gap(at) => Self::Gap(standing(at)),
             PartOutcome::Passed(at) => Self::Passed(standing(at)),
             PartOutcome::Fenced(writer) => Self::Fenced { writer },
+            PartOutcome::Claimed(writer, at) => Self::Claimed {
+                writer,
+                at: standing(at),
+            },
+            PartOutcome::Doubtful(at) => Self::Doubtful(standing(at)),
             PartOutcome::NotGiven => Self::NotGiven,
             PartOutcome::Revoked => Self::Revoked,
             PartOutcome::OverQuota(retry_after_ms) => Self::OverQuota { retry_after_ms },

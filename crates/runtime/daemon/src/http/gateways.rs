@@ -7,11 +7,11 @@ use api::{
     gateway::{self, Batch, MAX_PARTS, Outcome, Outcomes, Part},
 };
 use axum::{Extension, Json, http::StatusCode, response::IntoResponse};
-use directory::LogId;
+use directory::{GroupVersion, LogId};
 use futures_util::{StreamExt, stream};
-use server::Request;
+use server::{Refusal, Request};
 use tokio::sync::Semaphore;
-use types::{GatewayBatch, GatewayPart, PartOutcome, ShardRequest};
+use types::{GatewayBatch, GatewayPart, PartOutcome, ShardRequest, Writer};
 use wire::{Fingerprint, Position, PublicKey, ShardId};
 
 use super::{
@@ -34,7 +34,10 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
             "only a gateway saves reports; `wrenfield credential issue gateway NAME` makes one";
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
     };
-    let parts = check(parts, gateway::key_of(name)).map_err(|why| {
+    if writer.is_none() && caller.directory()?.group_version() < GroupVersion::V4 {
+        return Err(Refusal::NotFinalised.into());
+    }
+    let parts = check(parts, writer.is_some(), gateway::key_of(name)).map_err(|why| {
         Failure::new(StatusCode::BAD_REQUEST, format!("{why}; nothing was saved"))
     })?;
     let reports = parts.iter().flat_map(|it| &it.reports);
@@ -64,6 +67,7 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
         }
     }
     let calls = by_shard.into_iter().map(|(shard, (places, parts))| {
+        let writer = writer.unwrap_or_default();
         let answer = ask(caller.clone(), shard, GatewayBatch { writer, parts });
         async { (places, answer.await) }
     });
@@ -76,13 +80,14 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
     answer(outcomes.into_iter().map(Outcome::from).collect())
 }
 
-fn check(parts: Vec<Part>, key: PublicKey) -> Result<Vec<GatewayPart>, String> {
+fn check(parts: Vec<Part>, has_writer: bool, key: PublicKey) -> Result<Vec<GatewayPart>, String> {
     if !(1..=MAX_PARTS).contains(&parts.len()) {
         return Err(format!("give 1 to {MAX_PARTS} parts in a batch"));
     }
     let mut seen = HashSet::with_capacity(parts.len());
     let check = |Part {
                      session,
+                     writer,
                      next,
                      hash,
                      reports,
@@ -94,10 +99,17 @@ fn check(parts: Vec<Part>, key: PublicKey) -> Result<Vec<GatewayPart>, String> {
                 .zip(hash)
                 .map(|(next, it)| Position { next, hash: it.0 }),
             reports: reports.into_iter().map(|it| it.0).collect(),
+            writer: match has_writer {
+                true => Writer::OfBatch,
+                false => writer.map_or(Writer::Wanted, Writer::Issued),
+            },
         };
         let fault = match part.fault() {
             _ if !seen.insert(session) => Some("it has two parts".into()),
             _ if next.is_some() != hash.is_some() => Some("give both `next` and `hash`".into()),
+            _ if has_writer && writer.is_some() => {
+                Some("give `writer` in the batch or in its parts, not in both".into())
+            }
             fault => fault,
         };
         fault.map_or(Ok(part), |why| Err(format!("session {session}: {why}")))
@@ -120,7 +132,11 @@ async fn ask(
 
 /// Only a batch that is wholly saved gets 200, so a caller that reads nothing but the status loses no report.
 fn answer(parts: Vec<Outcome>) -> Reply {
-    let unsaved = || parts.iter().filter(|it| !matches!(it, Outcome::Saved(_)));
+    let unsaved = || {
+        parts
+            .iter()
+            .filter(|it| !matches!(it, Outcome::Saved(_) | Outcome::Claimed { .. }))
+    };
     let may_pass =
         |it: &Outcome| matches!(it, Outcome::TryAgain { .. } | Outcome::OverQuota { .. });
     let status = match unsaved().count() {

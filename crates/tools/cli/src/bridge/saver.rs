@@ -121,7 +121,7 @@ impl Saver {
             Part::new(session, Some(position), reports)
         };
         let batch = Batch {
-            writer,
+            writer: Some(writer),
             parts: unsaved.iter().map(part).collect(),
         };
         let save = |server: &api::Client| server.save_batch(&batch);
@@ -155,7 +155,11 @@ impl Saver {
                     let next = await_second(u64::from(writer) + 1);
                     self.contested.insert(session, next);
                 }
-                Outcome::Conflict(at) | Outcome::Gap(at) | Outcome::Passed(at) => {
+                Outcome::Claimed { .. } => bail!("a server issued a number that nobody asked for"),
+                Outcome::Doubtful(at)
+                | Outcome::Conflict(at)
+                | Outcome::Gap(at)
+                | Outcome::Passed(at) => {
                     let warning = format!(
                         "warning: session {session} is not as this bridge left it, as after a restore; going on from report {}",
                         at.next

@@ -35,8 +35,8 @@ fn part(session: SessionId, before: &[&str], reports: &[&str]) -> Part {
 }
 
 /// Repeats the batch, as any gateway must, until each part has its outcome.
-fn save(client: &api::Client, writer: u32, parts: &[Part]) -> Vec<Outcome> {
-    let parts = parts.to_vec();
+fn save(client: &api::Client, writer: impl Into<Option<u32>>, parts: &[Part]) -> Vec<Outcome> {
+    let (writer, parts) = (writer.into(), parts.to_vec());
     let batch = Batch { writer, parts };
     wait_for("every part to be judged", || {
         let outcomes = match client.save_batch(&batch) {
@@ -86,7 +86,7 @@ fn a_batch_is_saved_once_through_any_server_and_only_by_its_vehicles_latest_writ
     assert_saved(again[0], &["a", "b", "c"]);
     assert_saved(again[1], &["x"]);
 
-    let one = |writer, part| save(&at(4), writer, &[part])[0];
+    let one = |writer: u32, part| save(&at(4), writer, &[part])[0];
     let next = part(van, &["a", "b", "c"], &["d"]);
     assert_eq!(one(5, next.clone()), Outcome::Fenced { writer: 6 });
     let other_bytes = part(van, &["a", "b"], &["z", "d"]);
@@ -123,12 +123,12 @@ fn a_batch_is_saved_once_through_any_server_and_only_by_its_vehicles_latest_writ
         (0, part(bus, &["x"], &["y"]), "writer"),
         (u32::MAX, part(bus, &["x"], &["y"]), "writer"),
     ] {
-        let parts = vec![next.clone(), bad];
+        let (writer, parts) = (Some(writer), vec![next.clone(), bad]);
         let refusal = at(5).save_batch(&Batch { writer, parts }).unwrap_err();
         assert_mentions(&refusal.to_string(), &[cause]);
     }
     let batch = Batch {
-        writer: 6,
+        writer: Some(6),
         parts: vec![next.clone()],
     };
     assert!(group.api(3).save_batch(&batch).is_err());
@@ -161,12 +161,55 @@ fn a_batch_is_saved_once_through_any_server_and_only_by_its_vehicles_latest_writ
     assert_mentions(&refusal.to_string(), &["revoked or replaced"]);
 }
 
+/// Bug 3001.
+#[test]
+fn two_processes_of_a_gateway_are_never_both_told_that_one_report_is_theirs() {
+    let group = with_gateway(&["van", "bus"]);
+    let depot = group.api_as("credentials/depot.gateway", 1);
+    let [van, bus] = ["van", "bus"].map(|it| group.api(1).find(it).unwrap().unwrap());
+    let question = |session| [Part::new(session, None, Vec::new())];
+
+    // Both choose one number.
+    for _ in 0..2 {
+        assert_saved(save(&depot, 5, &question(bus))[0], &[]);
+    }
+    let door = [part(bus, &[], &["open"])];
+    let told = [(); 2].map(|()| save(&depot, 5, &door)[0]);
+    assert!(matches!(told[1], Outcome::Doubtful(_)), "{told:?}");
+    assert_eq!(group.query("bus"), ["open"]);
+
+    // Both ask for a number.
+    let [first, second] = [(); 2].map(|()| match save(&depot, None, &question(van))[0] {
+        Outcome::Claimed { writer, at } if at.next == 0 => writer,
+        other => panic!("{other:?}"),
+    });
+    let door = |writer| Part {
+        writer,
+        ..part(van, &[], &["open"])
+    };
+    let send = |writer| save(&depot, None, &[door(Some(writer))])[0];
+    for _ in 0..2 {
+        assert_saved(send(second), &["open"]);
+        assert_eq!(send(first), Outcome::Fenced { writer: second });
+    }
+    for (writer, bad, cause) in [
+        (None, door(None), "no `writer`"),
+        (None, door(Some(u32::MAX)), "must be from 1"),
+        (Some(second), door(Some(second)), "not in both"),
+    ] {
+        let parts = vec![bad];
+        let refusal = depot.save_batch(&Batch { writer, parts }).unwrap_err();
+        assert_mentions(&refusal.to_string(), &[cause]);
+    }
+    assert_eq!(group.query("van"), ["open"]);
+}
+
 /// Bug 2248.
 #[test]
 fn a_part_that_was_saved_is_not_refused_once_its_gateway_has_lost_the_vehicle() {
     let group = with_gateway(&["van", "bus"]);
     let depot = group.api_as("credentials/depot.gateway", 1);
-    let one = |writer, part| save(&depot, writer, &[part])[0];
+    let one = |writer: u32, part| save(&depot, writer, &[part])[0];
     for (name, order, refusal) in [
         ("bus", "revoke bus", Outcome::Revoked),
         ("van", "enroll van --replace", Outcome::NotGiven),

@@ -7,17 +7,15 @@ use std::collections::BTreeMap;
 
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
-use wire::{Fingerprint, Generation, Position, SessionId};
+use wire::{Fingerprint, Position, SessionId};
 
-use super::session::Session;
+use super::{session::Session, writers::Shared};
 
 /// Eight times the sessions of a shard of the full fleet, in at most 3 MB of each checkpoint. One more displaces the oldest,
 /// but an [unmarked](Stop::is_unmarked) one goes before any other.
 const MAX_STOPS: usize = 32_768;
 /// The most that one takes in a checkpoint.
 const STOP_BYTES: u64 = 80;
-/// A gateway makes no handshakes, so these bits of their count mark its generations.
-const MARK: u64 = 0xff << 32;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Stop {
@@ -28,10 +26,26 @@ pub struct Stop {
     pub writer: u32,
     /// The number at which the gateway took the vehicle up again. The reports between `at` and this are not its own.
     pub resumed: u64,
-    /// Its generation lacked the [`MARK`]. So it is a tracker's, which nobody reads, or that of a gateway that last
-    /// called release 0.2.0. Nothing in a session tells those apart.
+    /// Its session had no [tenure](super::writers::Tenure). So it is a tracker's, which nobody reads, or that of a gateway
+    /// that last called release 0.2.0. Nothing in a session tells those apart.
     #[serde(with = "directory::since_v4")]
     pub is_unmarked: bool,
+    /// It outlasts writers and keys, as the parts that began there may.
+    #[serde(with = "directory::since_v4")]
+    pub shared: Option<Shared>,
+}
+
+impl Stop {
+    pub fn before_any_report(session: &Session) -> Self {
+        Self {
+            at: Position::default(),
+            time: session.heard_from(),
+            writer: 0,
+            resumed: 0,
+            is_unmarked: false,
+            shared: None,
+        }
+    }
 }
 
 /// By session, and by what it had for a key.
@@ -45,6 +59,11 @@ impl Stops {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Whether it may have forgotten any.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MAX_STOPS
     }
 
     pub fn of(&self, session: SessionId, key: Fingerprint) -> Option<Stop> {
@@ -68,22 +87,6 @@ impl Stops {
         let its = self.0.range((session, 0)..=(session, u64::MAX));
         part.0.extend(its.clone());
         its.count() as u64 * STOP_BYTES
-    }
-}
-
-impl Session {
-    /// The last of a gateway's writers that it has seen since it got its key, or 0.
-    pub fn writer(&self) -> u32 {
-        self.generation.get().0 as u32
-    }
-
-    pub fn generation_for(&self, writer: u32) -> Generation {
-        Generation(self.generation.get().0 >> 32 << 32 | MARK | u64::from(writer))
-    }
-
-    /// Whether a gateway is known to have written, or asked for its position, since it got its key.
-    pub fn has_a_writer(&self) -> bool {
-        self.writer() != 0 && self.is_on(self.generation_for(self.writer()))
     }
 }
 
@@ -114,6 +117,7 @@ mod tests {
                 writer: 1,
                 resumed: 0,
                 is_unmarked: !is_marked(time),
+                shared: None,
             };
             stops.add(&Stops::one(session(time), key, stop));
         }

@@ -43,6 +43,7 @@ mod terms;
 pub mod timeline;
 mod unknown;
 pub mod workshops;
+pub mod writers;
 
 use std::{ops::Range, sync::Arc};
 

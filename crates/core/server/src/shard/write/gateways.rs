@@ -5,10 +5,13 @@
 //! its generation would. So revocations, splits and restores treat it as any other, and a replacement only adds a [`Stop`].
 
 use directory::{GroupVersion, ServerId};
-use types::{BULK_LAG, GatewayBatch, GatewayPart, PartOutcome, ShardAnswer};
+use types::{BULK_LAG, GatewayBatch, GatewayPart, PartOutcome, ShardAnswer, Writer};
 use wire::{Position, SessionId};
 
-use super::leader::{Leader, LeaderView};
+use super::{
+    leader::{Leader, LeaderView},
+    writers::may_be_anothers,
+};
 use crate::{
     Answer, Refusal,
     overload::Class,
@@ -33,13 +36,14 @@ impl Leader {
         view: &LeaderView<'_>,
     ) -> Result<Answer, Refusal> {
         let most = view.date.0 / 1000 + MAX_WRITER_AHEAD_S;
-        if !(1..=most).contains(&batch.writer.into()) {
+        let mut numbers = batch.parts.iter().filter_map(|it| it.writer.number(batch));
+        if numbers.any(|it| !(1..=most).contains(&it.into())) {
             return Err(Refusal::BadWriter(most));
         }
         self.update_admission(view);
         (batch.parts.iter()).for_each(|it| view.index.prefetch(it.session));
         let (drafted, mut run) = (self.draft.bytes(), Vec::new());
-        let judge = |part| self.judge_part(batch.writer, part, via, &mut run, view);
+        let judge = |part| self.judge_part(batch, part, via, &mut run, view);
         let outcomes = batch.parts.iter().map(judge).collect();
         self.traffic.credit(via);
         if self.draft.bytes() == drafted && self.has_room(view) {
@@ -51,42 +55,51 @@ impl Leader {
 
     fn judge_part(
         &mut self,
-        writer: u32,
+        batch: &GatewayBatch,
         part: &GatewayPart,
         via: ServerId,
         run: &mut Vec<u8>,
         view: &LeaderView<'_>,
     ) -> PartOutcome {
         let id = part.session;
-        if !self.stage.accepts(id) || part.fault().is_some() {
+        let is_too_early = part.writer != Writer::OfBatch && self.ledger.version < GroupVersion::V4;
+        if !self.stage.accepts(id) || part.fault().is_some() || is_too_early {
             return PartOutcome::NOT_NOW;
         }
         let mut session = self.session(id, view);
         let mut stop = self.mail.stops().of(id, part.key);
         let last_writer = session.writer().max(stop.map_or(0, |it| it.writer));
-        let bytes = part.reports.iter().map(|it| it.len()).sum();
-        let class = Class::of(bytes, part.reports.len() as u8, None);
+        // With the date in it, a number is not issued again after a restore has lost the last one.
+        let date_s = view.date.0 / 1000;
+        let unused = date_s.max(u64::from(last_writer) + 1);
+        let writer = part.writer.number(batch).unwrap_or(unused as u32);
+        let class = class_of(part);
         let may_wait = class != Class::Fresh && view.headroom.lag >= BULK_LAG;
         if may_wait || !view.headroom.fits(class, self.draft.bytes()) {
             let wait = self.admission.waitlist.join(id, view.now);
             return PartOutcome::TryAgain(wait.as_millis() as u32);
-        } else if let Some(end) =
+        } else if let Some(outcome) =
             self.saved_before_it_was_barred(writer, part, &session, stop, view)
         {
-            return PartOutcome::Saved(end, 0);
+            return outcome;
         } else if { session.public_key } != Some(part.key) {
             return PartOutcome::NotGiven;
         } else if session.revoked || view.is_given_up {
             return PartOutcome::Revoked;
-        } else if writer < last_writer
-            || writer == last_writer && part.expected == Some(GatewayPart::CLAIM)
-        {
-            return PartOutcome::Fenced(last_writer);
+        } else if part.writer == Writer::Wanted && unused > date_s + MAX_WRITER_AHEAD_S {
+            return PartOutcome::TryAgain(1000);
+        } else if writer < last_writer || writer == last_writer && part.is_a_claim() {
+            let fenced = PartOutcome::Fenced(last_writer);
+            self.note_sharing(part, fenced, &session, view);
+            return fenced;
         } else if last_writer == 0
             && unsaved(part, session.position).is_ok_and(|new| new.len() < part.reports.len())
         {
             // This gateway is not known to have written, so those reports may be a tracker's that only look alike.
-            return PartOutcome::Conflict(session.position);
+            return match self.mail.stops().is_full() && self.ledger.version >= GroupVersion::V4 {
+                true => PartOutcome::Doubtful(session.position),
+                false => PartOutcome::Conflict(session.position),
+            };
         } else if self.is_in_doubt(id, &session, view) && !self.may_settle(id)
             || self.must_await_parent(id, |_| part.expected.map(|it| it.next), view)
         {
@@ -95,42 +108,37 @@ impl Leader {
         // None of the reports that a gateway finds at its first call is its own, whatever it has sent that never came.
         if last_writer == 0 && session.position.next > 0 && self.ledger.version >= GroupVersion::V3
         {
-            stop = Some(Stop {
-                at: Position::default(),
-                time: session.heard_from(),
-                writer: 0,
-                resumed: 0,
-                is_unmarked: false,
-            });
+            stop = Some(Stop::before_any_report(&session));
         }
         if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
             (stop.resumed, stop.is_unmarked) = (session.position.next, false);
             self.change_mail(Change::Stops(Stops::one(id, part.key, *stop)), view);
         }
-        let (generation, supports) = (session.generation_for(writer), 0);
-        if !session.is_on(generation) {
-            session.open(generation, supports);
-            self.draft.push(&Record::Open {
-                session: id,
-                generation,
-                supports,
-            });
-            self.change(id, session);
-        }
-
+        self.seat(writer, part, &mut session);
         if self.is_in_doubt(id, &session, view) {
             self.settle_doubt(id, &mut session, part.expected, view);
         }
-        let position = session.position;
         let stop = stop.map(|it| self.allowing_for_losses(id, it, view));
-        if let Some(outcome) = stop.and_then(|it| across_an_absence(part, it, position)) {
-            return outcome;
+        match new_reports(writer, part, &session, stop) {
+            Ok(new) => self.save_part(part, new, session, (via, run), view),
+            Err(outcome) => {
+                if writer == last_writer {
+                    self.note_sharing(part, outcome, &session, view);
+                }
+                outcome
+            }
         }
-        let new = match unsaved(part, position) {
-            Ok([]) => return PartOutcome::Saved(position, 0),
-            Ok(new) => new,
-            Err(outcome) => return outcome,
-        };
+    }
+
+    fn save_part(
+        &mut self,
+        part: &GatewayPart,
+        new: &[bytes::Bytes],
+        mut session: Session,
+        (via, run): (ServerId, &mut Vec<u8>),
+        view: &LeaderView<'_>,
+    ) -> PartOutcome {
+        let (id, position, class) = (part.session, session.position, class_of(part));
         if view.out_of_space {
             return PartOutcome::NOT_NOW;
         } else if let Some(wait) = self.meter.wait(id, view.now) {
@@ -144,7 +152,7 @@ impl Leader {
         session.position = reports.fold(position, Position::after);
         self.meter.charge(id, reports, view.now);
         if let Stage::Open { bucket, .. } = self.stage {
-            let (half, is_passing) = (bucket.half_of(id), class.is_passing(bytes, count));
+            let (half, is_passing) = (bucket.half_of(id), class.is_passing(bytes_in(part), count));
             (self.traffic).count(id, half, count, is_passing, false, view.now);
         }
         self.admission.waitlist.on_admitted(view.now);
@@ -159,7 +167,7 @@ impl Leader {
         PartOutcome::Saved(session.position, count)
     }
 
-    /// Where `part` ends, if it repeats the last reports that `writer` saved before it lost the vehicle. A refusal would
+    /// The answer to `part`, if it repeats the last reports that `writer` saved before it lost the vehicle. A refusal would
     /// have the gateway keep them, to be sent again.
     fn saved_before_it_was_barred(
         &mut self,
@@ -168,26 +176,33 @@ impl Leader {
         session: &Session,
         stop: Option<Stop>,
         view: &LeaderView<'_>,
-    ) -> Option<Position> {
+    ) -> Option<PartOutcome> {
         let (id, position) = (part.session, session.position);
-        let (last_writer, end) = if { session.public_key } != Some(part.key) {
-            let stop = self.allowing_for_losses(id, stop.filter(|it| !it.is_unmarked)?, view);
-            (stop.writer, stop.at)
+        let (last_writer, end, is_kept) = if { session.public_key } != Some(part.key) {
+            let stop = stop.filter(|it| !it.is_unmarked)?;
+            let is_kept = self.allowing_for_losses(id, stop, view).at == stop.at;
+            (stop.writer, stop.at, is_kept)
         } else if session.revoked
             && stop.is_none_or(|it| across_an_absence(part, it, position).is_none())
         {
-            (session.writer(), position)
+            (session.writer(), position, true)
         } else {
             return None;
         };
+        let is_sure =
+            is_kept && !may_be_anothers((writer, part), part.reports.len(), session, stop);
         let is_its_last = writer == last_writer
             && !part.reports.is_empty()
             && unsaved(part, end).is_ok_and(<[_]>::is_empty);
-        let is_kept = is_its_last
-            && !view.is_given_up
-            && !self.is_in_doubt(id, session, view)
-            && !self.must_await_parent(id, |_| part.expected.map(|it| it.next), view);
-        is_kept.then_some(end)
+        if !is_its_last || view.is_given_up {
+            None
+        } else if self.must_await_parent(id, |_| part.expected.map(|it| it.next), view) {
+            Some(PartOutcome::NOT_NOW)
+        } else if is_sure && !self.is_in_doubt(id, session, view) {
+            Some(PartOutcome::Saved(end, 0))
+        } else {
+            (self.ledger.version >= GroupVersion::V4).then_some(PartOutcome::Doubtful(end))
+        }
     }
 
     /// As for a session in doubt, a stop must not vouch for reports that may have been given up since.
@@ -211,7 +226,7 @@ impl Leader {
         if let Some(key) = session.public_key
             && session.writer() != 0
             && (self.ledger.version >= GroupVersion::V4
-                || self.ledger.version >= GroupVersion::V3 && session.has_a_writer())
+                || self.ledger.version >= GroupVersion::V3 && session.tenure().is_some())
         {
             // A gateway that has saved nothing since its last stop may still hold a part from before that.
             let (last, position) = (self.mail.stops().of(id, key), session.position);
@@ -221,10 +236,46 @@ impl Leader {
                 time: unmoved.map_or(session.heard_from(), |it| it.time),
                 writer: session.writer(),
                 resumed: position.next,
-                is_unmarked: !session.has_a_writer(),
+                is_unmarked: session.tenure().is_none(),
+                shared: last.and_then(|it| it.shared),
             };
             self.change_mail(Change::Stops(Stops::one(id, key, stop)), view);
         }
+    }
+}
+
+fn bytes_in(part: &GatewayPart) -> usize {
+    part.reports.iter().map(|it| it.len()).sum()
+}
+
+fn class_of(part: &GatewayPart) -> Class {
+    Class::of(bytes_in(part), part.reports.len() as u8, None)
+}
+
+/// The reports of `part` that are to be saved, or else its answer.
+fn new_reports<'a>(
+    writer: u32,
+    part: &'a GatewayPart,
+    session: &Session,
+    stop: Option<Stop>,
+) -> Result<&'a [bytes::Bytes], PartOutcome> {
+    let position = session.position;
+    let is_doubtful = |repeated| may_be_anothers((writer, part), repeated, session, stop);
+    if part.writer == Writer::Wanted {
+        return Err(PartOutcome::Claimed(writer, position));
+    }
+    match stop.and_then(|it| across_an_absence(part, it, position)) {
+        Some(PartOutcome::Saved(end, _)) if is_doubtful(part.reports.len()) => {
+            Err(PartOutcome::Doubtful(end))
+        }
+        Some(outcome) => Err(outcome),
+        None => match unsaved(part, position)? {
+            new if is_doubtful(part.reports.len() - new.len()) => {
+                Err(PartOutcome::Doubtful(position))
+            }
+            [] => Err(PartOutcome::Saved(position, 0)),
+            new => Ok(new),
+        },
     }
 }
 

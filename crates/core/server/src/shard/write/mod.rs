@@ -22,6 +22,7 @@ mod registration;
 mod reorder;
 mod traffic;
 mod workshops;
+mod writers;
 
 use wire::SessionId;
 

@@ -1,0 +1,64 @@
+//! What a shard knows of the gateway's processes that write for a session.
+//!
+//! A repeat of a part is told from another process's equal report only by its position. So it is called saved only if
+//! no second process may have been given that position. See journal/the-group-issues-writers-numbers.md.
+
+use serde::{Deserialize, Serialize};
+use types::GatewayPart;
+use wire::Generation;
+
+use super::session::Session;
+
+/// How a session came by its writer. A gateway makes no handshakes, so the low byte of their count holds this.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Tenure {
+    /// The gateway chose the number. Before version 4 there is no other.
+    Chosen = 0xff,
+    /// The group gave the number to one process.
+    Claimed = 0xfe,
+}
+
+/// The sequence numbers at which two processes may each have begun a part.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shared {
+    first: u64,
+    last: u64,
+}
+
+impl Shared {
+    /// `earlier` and `seq`, but for those that no part can span from the session's `next`.
+    pub fn with(earlier: Option<Self>, seq: u64, next: u64) -> Self {
+        let earlier = earlier.filter(|it| it.last + GatewayPart::MAX_REPORTS as u64 >= next);
+        Self {
+            first: earlier.map_or(seq, |it| it.first.min(seq)),
+            last: earlier.map_or(seq, |it| it.last.max(seq)),
+        }
+    }
+
+    pub fn covers(self, part: &GatewayPart) -> bool {
+        (part.expected).is_some_and(|it| (self.first..=self.last).contains(&it.next))
+    }
+}
+
+impl Session {
+    /// The last of a gateway's writers that it has seen since it got its key, or 0.
+    pub fn writer(&self) -> u32 {
+        self.generation.get().0 as u32
+    }
+
+    pub fn generation_for(&self, writer: u32, tenure: Tenure) -> Generation {
+        Generation(self.generation.get().0 >> 40 << 40 | (tenure as u64) << 32 | u64::from(writer))
+    }
+
+    /// `None` unless a gateway is known to have written, or asked for its position, since it got its key.
+    pub fn tenure(&self) -> Option<Tenure> {
+        let is_its = |it: &Tenure| self.is_on(self.generation_for(self.writer(), *it));
+        let tenure = [Tenure::Chosen, Tenure::Claimed].into_iter().find(is_its);
+        tenure.filter(|_| self.writer() != 0)
+    }
+
+    /// How many reports it has saved since it was last opened, modulo 65,536.
+    pub fn saved_since_opening(&self) -> u64 {
+        u64::from((self.position.next as u16).wrapping_sub(self.opened_at))
+    }
+}
