@@ -24,6 +24,7 @@ from https import call
 BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
 TIMED_OUT = 124
 os.environ["WRENFIELD_UNPROTECTED_STORE"] = "1"  # Most cases' stores are folders.
+os.environ["WRENFIELD_NEW_LINES"] = "1"  # Cases send equal reports until one is acknowledged.
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
 

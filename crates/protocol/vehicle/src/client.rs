@@ -93,20 +93,36 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         credentials: Credentials<K>,
         outbox: O,
     ) -> Result<Self, ClientError> {
+        let mut client = Self::unaddressed(credentials, outbox)?;
+        client.uplink = Self::uplink_to(group)?;
+        Ok(client)
+    }
+
+    /// For a vehicle that cannot look its group up yet. It keeps its reports until [`send_to`](Self::send_to) is called.
+    pub fn unaddressed(credentials: Credentials<K>, outbox: O) -> Result<Self, ClientError> {
         credentials.check()?;
-        let uplink = group
-            .to_socket_addrs()
-            .and_then(|it| Uplink::new(it.collect()));
         let mut client = Self {
             clock: HostClock::open(outbox.directory()),
             vehicle: Vehicle::new(credentials, outbox),
             inbox: None,
-            uplink: uplink.map_err(ClientError::Socket)?,
+            uplink: Uplink::unaddressed().map_err(ClientError::Socket)?,
             started: Instant::now(),
         };
         // The date says where each second begins.
         client.now();
         Ok(client)
+    }
+
+    /// Sends to these addresses from now on, as [`to_any`](Self::to_any) does.
+    pub fn send_to(&mut self, group: impl ToSocketAddrs) -> Result<(), ClientError> {
+        self.uplink = Self::uplink_to(group)?;
+        self.link_is_back();
+        Ok(())
+    }
+
+    fn uplink_to(group: impl ToSocketAddrs) -> Result<Uplink, ClientError> {
+        let addresses = group.to_socket_addrs();
+        (addresses.and_then(|it| Uplink::new(it.collect()))).map_err(ClientError::Socket)
     }
 
     /// The state machine inside, and through it the outbox.

@@ -117,6 +117,11 @@ impl DiskOutbox {
         self.outbox.damage()
     }
 
+    /// How many reports it has taken in its whole life. It is stored with each, so no crash can set the two apart.
+    pub fn taken(&self) -> u64 {
+        self.outbox.next_serial()
+    }
+
     /// Makes a change, which counts for nothing if any read has failed.
     fn change<T>(
         &mut self,

@@ -2,13 +2,16 @@
 
 use std::{
     io,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket},
     time::Duration,
 };
 
 /// How long an address may leave a datagram unanswered before the next is tried.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PATIENCE: Duration = Duration::from_secs(16);
+
+/// The kernel sends nothing to port 0.
+const NOWHERE: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
 
 pub struct Uplink {
     pub socket: UdpSocket,
@@ -27,6 +30,11 @@ impl Uplink {
             unanswered_since: None,
             patience: FIRST_PATIENCE,
         })
+    }
+
+    /// Whatever it sends is lost.
+    pub fn unaddressed() -> io::Result<Self> {
+        Self::new(vec![NOWHERE])
     }
 
     pub fn address(&self) -> SocketAddr {

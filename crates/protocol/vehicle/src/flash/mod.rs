@@ -192,6 +192,11 @@ impl<F: Flash> FlashOutbox<F> {
     }
 
     #[cfg(feature = "std")]
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.back
+    }
+
+    #[cfg(feature = "std")]
     pub(crate) fn flash(&mut self) -> &mut F {
         &mut self.records.flash
     }

@@ -37,7 +37,11 @@ pub struct Receive {
 
 impl Receive {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let address = self.vehicle.address(paths)?;
         let (mut client, folder) = self.vehicle.open(paths, false)?;
+        client.send_to(&address).with_context(|| {
+            format!("cannot resolve {address}; give the group's address as --to HOST:PORT")
+        })?;
         let inbox = Inbox::open(FileStore::open(folder)?, client.vehicle().session())?;
         client.take_commands(inbox);
         loop {

@@ -83,6 +83,35 @@ fn send_stops_at_a_line_that_cannot_be_a_report() {
     assert_eq!(group.query("van"), ["one", &longest]);
 }
 
+/// Bugs 848 and 3003. The name is one that the resolver refuses without asking anybody.
+#[test]
+fn send_keeps_its_lines_with_no_dns_and_saves_a_repeat_of_them_once() {
+    let group = Group::new();
+    group.run("enroll van");
+    let start = |flags: &str, input| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_wrenfield"));
+        command.env("WRENFIELD_NEW_LINES", "0");
+        group.start_with(command, &format!("send van {flags}"), input)
+    };
+    let no_dns = "--to no..name:7100 --patience 1";
+    let with_key = format!("{no_dns} --key trip");
+    assert_mentions(
+        &start(no_dns, "a\r\nb\r\n\r\n").fails(),
+        &["cannot resolve", "2 lines"],
+    );
+    assert_mentions(&start(&with_key, "c\n").fails(), &["1 line"]);
+    assert_mentions(&start(&with_key, "c\n").fails(), &["0 lines"]);
+    assert_mentions(&start("--to nowhere", "x\n").fails(), &["HOST:PORT"]);
+
+    assert_mentions(&start("", "a\nb\n").fails(), &["--resume", "--new"]);
+    assert_mentions(&start("--key trip", "x\n").fails(), &["another --key"]);
+    start("--key trip", "c\nd\n").succeeds();
+    start("--resume", "a\nb\ne\n").succeeds();
+    start("", "a\n").succeeds();
+
+    assert_eq!(group.query("van"), ["a", "b", "c", "d", "e", "a"]);
+}
+
 #[test]
 fn send_warns_a_vehicle_whose_credentials_another_device_has_used() {
     let group = Group::new();

@@ -1,16 +1,18 @@
 //! `send`: a vehicle whose reports are lines of standard input.
 
+mod lines;
+mod lookup;
+mod repeats;
+mod runs;
 mod sender;
 
-use std::{
-    fs,
-    net::{SocketAddr, ToSocketAddrs},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use authority::{Name, Paths};
+use lookup::Lookup;
+use repeats::IfAlike;
+use runs::Run;
 use sender::{OUTBOX_LINES, Sender};
 use vehicle::{Client, ClientError, Credentials, DiskOutbox, Outbox};
 
@@ -23,6 +25,9 @@ const URGENT_LINES: usize = 256;
 ///
 /// A line is 1 to 1,024 bytes. Lines wait in an outbox on disk, beside the credentials, so those that one
 /// run could not deliver, up to 20,000, are sent first by the next. It fails if damage to the outbox has lost any.
+///
+/// Input that begins as that of a failed run is refused, since it may be a repeat or new reports. --key, --resume or --new
+/// says which. A line ends with LF or CRLF, and blank lines at the end are ignored.
 #[derive(clap::Args)]
 pub struct Send {
     #[command(flatten)]
@@ -36,11 +41,28 @@ pub struct Send {
     /// Lines that start with this are urgent: each goes at once, and is saved ahead of up to 39,000 earlier lines that still wait
     #[arg(long, value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     urgent: Option<String>,
+    /// A name for this input. A later run with the same key and input takes only the lines that are left
+    #[arg(long, value_name = "KEY", value_parser = key)]
+    key: Option<String>,
+    /// If this input begins as that of a failed run, it repeats that run: take only the lines that are left
+    #[arg(long, conflicts_with = "key")]
+    resume: bool,
+    /// These are new reports, even if they equal a failed run's. --key and --resume override it
+    // It lets a script send equal reports while it is out of coverage. Off by default, since a repeat would then be saved
+    // twice. Turn it on where nothing repeats a run. See journal/bug-848-a-repeated-send-saves-lines-twice.md.
+    #[arg(long, env = "WRENFIELD_NEW_LINES", value_parser = clap::builder::BoolishValueParser::new())]
+    new: bool,
+}
+
+fn key(text: &str) -> anyhow::Result<String> {
+    ensure!((1..=128).contains(&text.len()), "a key is 1 to 128 bytes");
+    Ok(text.into())
 }
 
 impl Send {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let (mut client, _) = self.vehicle.open(paths, self.urgent.is_some())?;
+        let lookup = Lookup::start(self.vehicle.address(paths)?)?;
+        let (mut client, folder) = self.vehicle.open(paths, self.urgent.is_some())?;
         let vehicle = client.vehicle_mut();
         vehicle.hold_for(self.hold.unwrap_or_default());
         let left_earlier = vehicle.pending() as u64;
@@ -51,7 +73,13 @@ impl Send {
             );
         }
 
-        let mut sender = Sender::new(client, self.patience, self.urgent);
+        let if_alike = match (self.resume, self.new) {
+            (true, _) => IfAlike::Resume,
+            (_, true) => IfAlike::TakeAsNew,
+            _ => IfAlike::Refuse,
+        };
+        let input = (Run::new(self.key, self.urgent), if_alike);
+        let mut sender = Sender::new((client, folder), lookup, self.patience, input)?;
         let sent = sender.send_all();
         if sender.lost > 0 {
             let loss = format!(
@@ -64,6 +92,12 @@ impl Send {
             });
         }
         sent?;
+        if let lines @ 1.. = sender.runs.taken_earlier() {
+            eprintln!(
+                "passed over {} that an earlier run took",
+                count(lines, "line")
+            );
+        }
         let damage = sender.client.vehicle().outbox().damage();
         if damage.corrected_reads > 0 || damage.failed_writes > 0 {
             eprintln!(
@@ -102,13 +136,12 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// The vehicle, with whatever an earlier run left, and the folder that has that.
+    /// The vehicle, with whatever an earlier run left, and the folder that has that. It has yet to be given an [address](Self::address).
     pub fn open(
         &self,
         paths: &Paths,
         has_urgent_reports: bool,
     ) -> anyhow::Result<(Client<DiskOutbox>, PathBuf)> {
-        let to = self.addresses(paths)?;
         let file = match (self.credentials.clone(), &self.name) {
             (Some(file), _) => file,
             (None, name) => paths
@@ -124,7 +157,7 @@ impl Identity {
             })?;
         let folder = file.with_extension("outbox");
         let outbox = DiskOutbox::open(&folder, &credentials.certificate, OUTBOX_LINES)?;
-        let mut client = Client::to_any(&to[..], credentials, outbox)?;
+        let mut client = Client::unaddressed(credentials, outbox)?;
         let (vehicle, urgent) = (client.vehicle_mut(), folder.join("urgent"));
         if has_urgent_reports || urgent.exists() {
             let outbox = DiskOutbox::open(urgent, vehicle.certificate(), URGENT_LINES)?;
@@ -135,25 +168,19 @@ impl Identity {
         Ok((client, folder))
     }
 
-    fn addresses(&self, paths: &Paths) -> anyhow::Result<Vec<SocketAddr>> {
-        let address = match &self.to {
+    /// As HOST:PORT.
+    pub fn address(&self, paths: &Paths) -> anyhow::Result<String> {
+        Ok(match &self.to {
             Some(address) => address.clone(),
-            None if paths.router_config().exists() => {
-                return Ok(vec![router::Config::load(&paths.router_config())?.listen]);
-            }
+            None if paths.router_config().exists() => router::Config::load(&paths.router_config())?
+                .listen
+                .to_string(),
             // Any server takes any vehicle's reports.
             None => {
-                local_members(paths)?
-                    .pop_first()
-                    .context("the group has no servers left")?
-                    .1
-                    .addresses
-                    .vehicles
+                let first = local_members(paths)?.pop_first();
+                let (_, member) = first.context("the group has no servers left")?;
+                member.addresses.vehicles
             }
-        };
-        let found = address.to_socket_addrs().ok().map(Vec::from_iter);
-        found.with_context(|| {
-            format!("cannot resolve {address}; give the group's address as --to HOST:PORT")
         })
     }
 }

@@ -3,15 +3,22 @@
 use std::{
     collections::VecDeque,
     fmt::Display,
-    io::{self, BufRead},
+    io,
+    path::PathBuf,
     sync::mpsc::{self, Receiver, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{anyhow, ensure};
-use vehicle::{Client, ClientError, DiskOutbox, Event, MAX_REPORT_BYTES, Outbox, PushError};
+use anyhow::anyhow;
+use vehicle::{Client, ClientError, DiskOutbox, Event, Outbox, PushError};
 
+use super::{
+    lines::{Line, lines_of},
+    lookup::Lookup,
+    repeats::{IfAlike, Refused, Screen},
+    runs::{Counts, Run, Runs},
+};
 use crate::text::count;
 
 /// Over a day of reports, at one every 5 s. The outbox's file takes up to 23 MB.
@@ -23,14 +30,10 @@ const IDLE_STEP: Duration = Duration::from_millis(200);
 /// While it waits for the group, it looks at the input this often.
 const BUSY_STEP: Duration = Duration::from_millis(20);
 
-struct Line {
-    bytes: Vec<u8>,
-    /// When it was read. It is later for each line, so it gives their order too.
-    made: Instant,
-}
-
 pub struct Sender {
     pub client: Client<DiskOutbox>,
+    lookup: Lookup,
+    pub runs: Runs,
     patience: Duration,
     urgent_prefix: Option<String>,
     /// `None` once it has ended.
@@ -50,39 +53,54 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// `folder` is the outbox's.
     pub fn new(
-        client: Client<DiskOutbox>,
+        (client, folder): (Client<DiskOutbox>, PathBuf),
+        lookup: Lookup,
         patience: Duration,
-        urgent_prefix: Option<String>,
-    ) -> Self {
-        Self {
+        (run, if_alike): (Run, IfAlike),
+    ) -> anyhow::Result<Self> {
+        let runs = Runs::open(&folder, counts(&client))?;
+        Ok(Self {
             client,
+            lookup,
             patience,
-            urgent_prefix,
-            input: Some(read_lines()),
+            urgent_prefix: run.urgent_prefix.clone(),
+            input: Some(read_lines(run, if_alike, &runs)),
+            runs,
             ready: VecDeque::new(),
             taken_early: 0,
             untaken: None,
             in_doubt: 0,
             taken: 0,
             lost: 0,
-        }
+        })
     }
 
     pub fn send_all(&mut self) -> anyhow::Result<()> {
-        self.send_in_order()
-            .map_err(|error| match self.taken_early {
-                0 => error,
-                lines => anyhow!(
-                    "{error:#}. Of the rest it took the first {}, which you must not repeat either",
-                    count(lines, "urgent line")
-                ),
-            })
+        let sent = self.send_in_order();
+        // Otherwise the next run does it, and takes this one to have failed.
+        if let Err(error) = self
+            .runs
+            .close(counts(&self.client), sent.is_ok() && self.lost == 0)
+        {
+            eprintln!("warning: {error:#}");
+        }
+        sent.map_err(|error| match self.taken_early {
+            0 => error,
+            lines => anyhow!(
+                "{error:#}. Of the rest it took the first {}, which you must not repeat either",
+                count(lines, "urgent line")
+            ),
+        })
     }
 
     /// The lines before a bad one are good reports, so they are delivered too.
     fn send_in_order(&mut self) -> anyhow::Result<()> {
         let delivered = self.deliver();
+        if let Some(refusal) = self.untaken.take_if(|it| it.is::<Refused>()) {
+            return Err(refusal);
+        }
         let untaken = self.untaken.take();
         if let Some(error) = untaken.as_ref().filter(|_| self.in_doubt > 0) {
             return Err(self.say_roughly_where(error));
@@ -93,7 +111,8 @@ impl Sender {
             _ => "",
         };
         untaken.map_or(Ok(()), |error| {
-            Err(error.context(format!("stopped at line {}{rest}", self.taken + 1)))
+            let line = self.runs.taken_earlier() + self.taken + 1;
+            Err(error.context(format!("stopped at line {line}{rest}")))
         })
     }
 
@@ -103,8 +122,14 @@ impl Sender {
             if self.input.is_none() || !self.has_room() {
                 self.client.vehicle_mut().send_now();
             }
+            if let Some(addresses) = self.lookup.poll() {
+                self.client.send_to(&addresses[..])?;
+            }
             let is_idle = self.client.vehicle().due() == 0;
             self.read(if is_idle { IDLE_STEP } else { Duration::ZERO });
+            if self.untaken.as_ref().is_some_and(|it| it.is::<Refused>()) {
+                break;
+            }
             // It keeps room for a whole batch, unless this is the last chance for lines that would be lost with the pipe.
             let is_stalled = !is_idle && progressed.elapsed() >= self.patience;
             let took =
@@ -136,7 +161,7 @@ impl Sender {
     }
 
     fn is_urgent(&self, line: &Line) -> bool {
-        (self.urgent_prefix.as_ref()).is_some_and(|it| line.bytes.starts_with(it.as_bytes()))
+        line.is_urgent(self.urgent_prefix.as_deref())
     }
 
     fn held(&self) -> usize {
@@ -156,6 +181,12 @@ impl Sender {
                 Err(RecvTimeoutError::Disconnected) => self.input = None,
                 Err(RecvTimeoutError::Timeout) => break,
             }
+        }
+        if !self.ready.is_empty()
+            && let Err(error) = self.runs.note()
+        {
+            (self.input, self.untaken) = (None, Some(error));
+            self.ready.clear();
         }
     }
 
@@ -252,6 +283,7 @@ impl Sender {
             }
             _ => "",
         };
+        let error = self.lookup.failure().unwrap_or_else(|| error.to_string());
         anyhow!(
             "{error}. The next `send` first delivers what is left in the outbox, so do not repeat the {} that this one took{full}",
             count(self.taken, "line")
@@ -272,39 +304,26 @@ impl Sender {
 }
 
 /// Reads on a thread of its own, so that a line is sent when it is typed and not when the input ends.
-fn read_lines() -> Receiver<anyhow::Result<Line>> {
+fn read_lines(run: Run, if_alike: IfAlike, runs: &Runs) -> Receiver<anyhow::Result<Line>> {
     let (lines, receiver) = mpsc::sync_channel(OUTBOX_LINES);
+    let (earlier, progress) = (runs.earlier.clone(), runs.progress.clone());
     thread::spawn(move || {
-        let mut input = io::stdin().lock();
-        let mut made = Instant::now();
-        std::iter::from_fn(|| read_line(&mut input).transpose()).try_for_each(|line| {
-            made = Instant::now().max(made + Duration::from_micros(1));
-            lines.send(line.map(|bytes| Line { bytes, made }))
-        })
+        let screen = Screen {
+            input: lines_of(io::stdin().lock()),
+            earlier,
+            run,
+            if_alike,
+            progress,
+        };
+        (screen.pass_on(|line| lines.send(Ok(line)).is_ok())).or_else(|it| lines.send(Err(it)))
     });
     receiver
 }
 
-/// Reads no more of a long line than it takes to refuse it.
-fn read_line(input: impl BufRead) -> anyhow::Result<Option<Vec<u8>>> {
-    let mut line = Vec::new();
-    if input
-        .take(MAX_REPORT_BYTES as u64 + 1)
-        .read_until(b'\n', &mut line)?
-        == 0
-    {
-        return Ok(None);
-    }
-    line.pop_if(|last| *last == b'\n');
-    ensure!(
-        !line.is_empty(),
-        "it is empty, and a report is 1 to {MAX_REPORT_BYTES} bytes"
-    );
-    ensure!(
-        line.len() <= MAX_REPORT_BYTES,
-        "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes"
-    );
-    Ok(Some(line))
+/// How many reports each of its outboxes has ever taken.
+fn counts(client: &Client<DiskOutbox>) -> Counts {
+    let vehicle = client.vehicle();
+    [Some(vehicle.outbox()), vehicle.urgent_outbox()].map(|it| it.map_or(0, DiskOutbox::taken))
 }
 
 #[cfg(test)]
@@ -335,6 +354,8 @@ mod tests {
         };
         let mut sender = Sender {
             client,
+            lookup: Lookup::start("127.0.0.1:9".into()).unwrap(),
+            runs: Runs::open(folder.path(), [0, 0]).unwrap(),
             patience: Duration::ZERO,
             urgent_prefix: None,
             input: None,

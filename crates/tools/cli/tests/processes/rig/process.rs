@@ -102,6 +102,7 @@ impl Shell {
             .env_clear()
             .env("RUNTIME_DIRECTORY", self.memory.path())
             .env("WRENFIELD_UNPROTECTED_STORE", "1")
+            .env("WRENFIELD_NEW_LINES", "1")
             .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())

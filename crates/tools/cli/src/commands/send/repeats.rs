@@ -1,0 +1,225 @@
+//! Tells whether `send`'s input repeats an earlier run's, and passes on only the lines that are yet to be taken.
+
+use std::{collections::VecDeque, fmt};
+
+use super::{
+    lines::Line,
+    runs::{Counts, Progress, Run},
+};
+use crate::text::count;
+
+/// What to make of input that has no key, and begins as that of a failed run did.
+#[derive(Clone, Copy, PartialEq)]
+pub enum IfAlike {
+    Refuse,
+    Resume,
+    TakeAsNew,
+}
+
+/// None of the input has been taken.
+#[derive(Debug)]
+pub struct Refused(String);
+
+impl fmt::Display for Refused {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(to, "took no line: {}", self.0)
+    }
+}
+
+impl std::error::Error for Refused {}
+
+pub struct Screen<I> {
+    pub input: I,
+    pub earlier: Vec<Run>,
+    pub run: Run,
+    pub if_alike: IfAlike,
+    pub progress: Progress,
+}
+
+impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
+    /// Gives `take` each line that no earlier run took, until it returns `false`. Lines are held back only while they
+    /// are those of an earlier run.
+    pub fn pass_on(mut self, mut take: impl FnMut(Line) -> bool) -> anyhow::Result<()> {
+        let mut held = VecDeque::new();
+        if let Some(first) = self.find_first(&mut held)? {
+            (self.run.key, self.run.taken) = (first.key.clone(), first.taken);
+            self.check_against(&first, &mut held)?;
+        }
+        *self.progress.run() = Some(self.run.clone());
+        if !held.into_iter().all(&mut take) {
+            return Ok(());
+        }
+        while let Some(line) = self.next()? {
+            *self.progress.run() = Some(self.run.clone());
+            if !take(line) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn next(&mut self) -> anyhow::Result<Option<Line>> {
+        let line = self.input.next().transpose()?;
+        Ok(line.inspect(|it| self.run.on_read(&it.bytes)))
+    }
+
+    /// The earlier run that this one is to go on with.
+    fn find_first(&mut self, held: &mut VecDeque<Line>) -> anyhow::Result<Option<Run>> {
+        let mut alike = std::mem::take(&mut self.earlier);
+        if self.run.key.is_some() || self.if_alike == IfAlike::TakeAsNew {
+            return Ok((alike.into_iter()).find(|it| it.key.is_some() && it.key == self.run.key));
+        }
+        loop {
+            alike.retain(|it| it.may_be(&self.run));
+            let is_settled = match self.if_alike {
+                IfAlike::Resume => alike.last().is_some_and(|it| it.is_matched_by(&self.run)),
+                _ => alike.iter().any(|it| it.is_matched_by(&self.run)),
+            };
+            if alike.is_empty() || is_settled {
+                break;
+            }
+            match self.next() {
+                Ok(Some(line)) => held.push_back(line),
+                Ok(None) if held.is_empty() => return Ok(None),
+                Err(error) if held.is_empty() => return Err(error),
+                _ => break,
+            }
+        }
+        match alike.pop() {
+            Some(failed) if self.if_alike == IfAlike::Refuse => Err(Refused(format!(
+                "this input begins as that of a run that failed, which took {} and will have them delivered. If this \
+                 repeats that run, give --resume. If these are new reports, give --new. In a script, give each input a --key",
+                count(failed.lines_taken(), "line")
+            ))
+            .into()),
+            first => Ok(first),
+        }
+    }
+
+    /// Reads as far as `first` is known to have, and holds only what that did not take.
+    fn check_against(&mut self, first: &Run, held: &mut VecDeque<Line>) -> Result<(), Refused> {
+        let differs = |how: &str| {
+            let (whose, way_on) = match &first.key {
+                Some(key) => (format!("the run with --key {key}"), "another --key"),
+                None => ("the run that failed".into(), "--new"),
+            };
+            let taken = count(first.lines_taken(), "line");
+            Refused(format!(
+                "{how} that of {whose}, which took {taken}. Repeat that run as it was, or give {way_on} with only the lines that it did not take"
+            ))
+        };
+        if first.urgent_prefix != self.run.urgent_prefix {
+            return Err(differs("--urgent is not"));
+        }
+        let is_new = |line: &Line, to_skip: &mut Counts| {
+            let left = &mut to_skip[usize::from(line.is_urgent(first.urgent_prefix.as_deref()))];
+            std::mem::replace(left, left.saturating_sub(1)) == 0
+        };
+        let to_skip = &mut { first.taken };
+        held.retain(|it| is_new(it, to_skip));
+        while self.run.read.0 < first.read.0 || *to_skip != Counts::default() {
+            if self.run.read.0 == first.read.0 && self.run.read != first.read {
+                break;
+            }
+            let line = self.next().ok().flatten();
+            let line = line.ok_or_else(|| differs("this input is shorter than"))?;
+            if is_new(&line, to_skip) {
+                held.push_back(line);
+            }
+        }
+        match self.run.read.0 == first.read.0 && self.run.read != first.read {
+            true => Err(differs("this input is not")),
+            false => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::{
+        super::{lines::lines_of, runs::Runs},
+        IfAlike::*,
+        *,
+    };
+
+    /// An outbox that only counts.
+    struct Van<'a>(&'a Path, Counts);
+
+    impl Van<'_> {
+        /// Gives the lines that it takes. It is killed once it has taken `most`, if it is offered more.
+        fn send(
+            &mut self,
+            key: Option<&str>,
+            if_alike: IfAlike,
+            input: &str,
+            most: usize,
+        ) -> String {
+            let mut runs = Runs::open(self.0, self.1).unwrap();
+            let input = input.replace(' ', "\n");
+            let screen = Screen {
+                input: lines_of(input.as_bytes()),
+                earlier: runs.earlier.clone(),
+                run: Run::new(key.map(Into::into), Some("!".into())),
+                if_alike,
+                progress: runs.progress.clone(),
+            };
+            let (mut taken, mut is_killed) = (Vec::new(), false);
+            let passed = screen.pass_on(|line| {
+                runs.note().unwrap();
+                is_killed = taken.len() == most;
+                if !is_killed {
+                    self.1[usize::from(line.is_urgent(Some("!")))] += 1;
+                    taken.push(String::from_utf8(line.bytes).unwrap());
+                }
+                !is_killed
+            });
+            if !is_killed {
+                runs.close(self.1, passed.is_ok()).unwrap();
+            }
+            match passed {
+                Err(error) if error.is::<Refused>() => "refused".into(),
+                _ => taken.join(" "),
+            }
+        }
+    }
+
+    /// Bug 848.
+    #[test]
+    fn an_input_is_taken_once_however_often_its_runs_are_killed() {
+        let lines = Vec::from_iter((0..100).map(|it| ["a", "a", "!b"][it % 3])).join(" ");
+        for (key, most) in [(Some("k"), 1), (Some("k"), 37), (None, 1), (None, 37)] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut van = Van(folder.path(), [5, 0]);
+            let runs = (0..100usize.div_ceil(most)).map(|_| van.send(key, Resume, &lines, most));
+            assert_eq!(Vec::from_iter(runs).join(" "), lines);
+            let again = key.map_or(&lines[..], |_| "");
+            assert_eq!(van.send(key, Refuse, &lines, 100), again);
+        }
+    }
+
+    /// Bug 848.
+    #[test]
+    fn only_input_that_may_repeat_a_failed_run_is_refused_and_only_until_it_is_said_what_it_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut van = Van(folder.path(), [0, 0]);
+        assert_eq!(van.send(None, Refuse, "a b c", 2), "a b");
+        for (key, if_alike, input, taken) in [
+            (None, Refuse, "a b c", "refused"),
+            (None, Refuse, "", ""),
+            (None, Refuse, "a x c", "a x c"),
+            (None, Refuse, "a", "refused"),
+            (None, Refuse, "a b", "refused"),
+            (Some("k"), Refuse, "a b c", "a b c"),
+            (Some("k"), Refuse, "a b x", "refused"),
+            (Some("k"), Refuse, "a b", "refused"),
+            (Some("k"), Refuse, "a b c d", "d"),
+            (None, Refuse, "a b c", "refused"),
+            (None, TakeAsNew, "a b c", "a b c"),
+            (None, Refuse, "a b c", "a b c"),
+        ] {
+            assert_eq!(van.send(key, if_alike, input, 9), taken, "{input}");
+        }
+    }
+}
