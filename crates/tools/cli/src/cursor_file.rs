@@ -25,14 +25,14 @@ pub struct CursorFile {
     _lock: File,
 }
 
-/// Keeps a second process from a file of cursors. That is replaced at each save, so it cannot carry the lock itself.
-pub fn lock_beside(path: &Path) -> anyhow::Result<File> {
+/// Keeps a second process from a file of `command`'s. That is replaced at each save, so it cannot carry the lock itself.
+pub fn lock_beside(path: &Path, command: &str) -> anyhow::Result<File> {
     let name = path.display();
     let lock = regular_file_at(path).and_then(|it| File::create(it.with_added_extension("lock")));
     let lock = lock.with_context(|| format!("cannot create a lock beside {name}"))?;
     ensure!(
         lock.try_lock().is_ok(),
-        "another `feed` is using {name}; give each process a file of its own"
+        "another `{command}` is using {name}; give each process a file of its own"
     );
     Ok(lock)
 }
@@ -40,7 +40,7 @@ pub fn lock_beside(path: &Path) -> anyhow::Result<File> {
 impl CursorFile {
     /// The file need not exist.
     pub fn open(path: &Path) -> anyhow::Result<(Self, Saved)> {
-        let (name, lock) = (path.display(), lock_beside(path)?);
+        let (name, lock) = (path.display(), lock_beside(path, "feed")?);
         let saved = match fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Saved::default()),
             Err(error) => Err(error.into()),

@@ -1,13 +1,15 @@
 //! A gateway that takes its messages from elsewhere, and has each saved as a report.
 
+mod journal;
 pub mod mqtt;
+mod redeliveries;
 mod rejects;
 mod saver;
 
 use authority::Name;
 use bytes::Bytes;
 
-pub use self::{rejects::Rejects, saver::Saver};
+pub use self::{journal::Journal, rejects::Rejects, saver::Saver};
 
 pub struct Message {
     /// Or why the topic gives none.

@@ -15,14 +15,19 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
+use api::gateway::Payload;
 use rumqttc::{
     Client, ConnectReturnCode, ConnectionError, Event, MqttOptions, Outgoing, Packet, Publish, QoS,
     SubscribeReasonCode,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Message, Saver};
+use super::{
+    Message, Saver,
+    journal::{Kept, Record},
+    redeliveries::{Delivery, Verdict},
+};
 use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
 /// More than a broker can leave unacknowledged, so only a flood at QoS 0 ever waits for room.
@@ -76,7 +81,7 @@ impl Topic {
         levels.next().is_none()
     }
 
-    fn message(&self, publish: &Publish) -> Message {
+    fn message(&self, publish: &Kept) -> Message {
         let name = publish.topic.split('/').nth(self.name_at);
         Message {
             vehicle: match self.matches(&publish.topic) {
@@ -84,12 +89,15 @@ impl Topic {
                 false => Err("it is for another --topic that has had this --client-id"),
             },
             topic: publish.topic.clone(),
-            payload: publish.payload.clone(),
+            payload: publish.payload.0.clone(),
         }
     }
 }
 
-type Delivery = (Publish, Arc<Client>);
+enum News {
+    Connected { has_session: bool },
+    Message(Publish, Arc<Client>),
+}
 
 /// Ends when it is told to stop, or at a failure that only an operator can mend.
 pub fn run(
@@ -100,49 +108,89 @@ pub fn run(
 ) -> anyhow::Result<()> {
     options.set_clean_session(false).set_manual_acks(true);
     options.set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
+    saver.finish_earlier_batch(|it| topic.message(it))?;
     let (sender, deliveries) = mpsc::sync_channel(MAX_WAITING);
     let filter = topic.filter.clone();
     let listener = thread::spawn(move || listen(&options, &filter, &sender));
-    let mut last_client = None;
+    let (mut last_client, mut next) = (None, None);
     while !stop.load(Relaxed) {
-        let Some(batch) = next_batch(&deliveries) else {
-            return listener.join().expect("the listener does not panic");
-        };
-        // One that is marked as retained is a copy of an earlier message, which comes with every subscription.
-        let new = batch.iter().filter(|(publish, _)| !publish.retain);
-        saver.save(&Vec::from_iter(new.map(|(it, _)| topic.message(it))))?;
-        for (publish, client) in batch {
-            // If that connection has gone, the broker sends the message again.
-            client.ack(&publish).ok();
-            last_client = Some(client);
+        match next
+            .take()
+            .map_or_else(|| deliveries.recv_timeout(LOOK_FOR_SIGNALS_EVERY), Ok)
+        {
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => {
+                return listener.join().expect("the listener does not panic");
+            }
+            Ok(News::Connected { has_session }) => {
+                saver.journal.note(Record::Connected { has_session })?
+            }
+            Ok(News::Message(first, client)) => {
+                let batch;
+                (batch, next) = batch_from(first, &deliveries);
+                pass_on(&batch, topic, &mut saver)?;
+                // If that connection has gone, the broker sends the messages again.
+                batch.iter().for_each(|it| _ = client.ack(it));
+                last_client = Some(client);
+            }
         }
     }
     // The listener ends once the broker has read this, and so the acknowledgements before it.
     if last_client.is_some_and(|it| it.disconnect().is_ok()) {
         while deliveries.recv_timeout(STOP_TIMEOUT).is_ok() {}
     }
-    Ok(())
+    saver.journal.compact()
 }
 
-/// It is empty if nothing has come for a moment, and `None` if the listener has ended.
-fn next_batch(deliveries: &Receiver<Delivery>) -> Option<Vec<Delivery>> {
-    let mut next = match deliveries.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
-        Err(RecvTimeoutError::Disconnected) => return None,
-        first => first.ok(),
-    };
-    let (mut batch, mut bytes) = (Vec::new(), 0);
-    while let Some(delivery) = next {
-        bytes += delivery.0.payload.len();
-        batch.push(delivery);
-        let has_room = batch.len() < Saver::MAX_MESSAGES && bytes < Saver::MAX_BYTES;
-        next = has_room.then(|| deliveries.try_recv().ok()).flatten();
+/// The messages that wait on one connection, and the news that ended them.
+fn batch_from(first: Publish, deliveries: &Receiver<News>) -> (Vec<Publish>, Option<News>) {
+    let (mut bytes, mut batch) = (first.payload.len(), vec![first]);
+    while batch.len() < Saver::MAX_MESSAGES && bytes < Saver::MAX_BYTES {
+        match deliveries.try_recv() {
+            Ok(News::Message(it, _)) => {
+                bytes += it.payload.len();
+                batch.push(it);
+            }
+            other => return (batch, other.ok()),
+        }
     }
-    Some(batch)
+    (batch, None)
+}
+
+/// Once this returns, the whole batch may be acknowledged.
+fn pass_on(batch: &[Publish], topic: &Topic, saver: &mut Saver) -> anyhow::Result<()> {
+    let (mut deliveries, mut new) = (Vec::new(), Vec::new());
+    for publish in batch {
+        let delivery = Delivery {
+            id: publish.pkid,
+            hash: xxh3_64_with_seed(&publish.payload, xxh3_64(publish.topic.as_bytes())),
+            is_dup: publish.dup,
+        };
+        deliveries.push(delivery);
+        let verdict = saver.journal.judge(delivery);
+        // One that is marked as retained is a copy of an earlier message, which comes with every subscription.
+        if verdict == Verdict::Repeat || publish.retain {
+            continue;
+        }
+        let kept = Kept {
+            topic: publish.topic.clone(),
+            payload: Payload(publish.payload.clone()),
+        };
+        if let Verdict::Doubtful(why) = verdict {
+            saver.doubts.add(&topic.message(&kept), why);
+        }
+        new.push(kept);
+    }
+    saver.doubts.sync()?;
+    saver.journal.note(Record::Took(deliveries, new))?;
+    saver.save(|it| topic.message(it))?;
+    saver.journal.note(Record::Acknowledging)
 }
 
 /// A wrong address or password is an error, but once it has subscribed it waits out any outage.
-fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<Delivery>) -> anyhow::Result<()> {
+fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<News>) -> anyhow::Result<()> {
     let say = |line: &str| drop(writeln!(io::stderr(), "{line}"));
+    let tell = |news| out.send(news).ok().context("the bridge has stopped");
     let (mut has_subscribed, mut is_connected, mut has_said_goodbye) = (false, false, false);
     loop {
         let (client, mut connection) = Client::new(options.clone(), MAX_WAITING);
@@ -151,17 +199,16 @@ fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<Delivery>) -> an
         for event in connection.iter() {
             match event {
                 Ok(Event::Incoming(Packet::Publish(it))) => {
-                    ensure!(
-                        out.send((it, client.clone())).is_ok(),
-                        "the bridge has stopped"
-                    )
+                    tell(News::Message(it, client.clone()))?
                 }
-                Ok(Event::Incoming(Packet::ConnAck(it)))
-                    if has_subscribed && !it.session_present =>
-                {
-                    say(
-                        "warning: the broker has forgotten this bridge, and any messages that it held for it",
-                    )
+                Ok(Event::Incoming(Packet::ConnAck(it))) => {
+                    let has_session = it.session_present;
+                    if has_subscribed && !has_session {
+                        say(
+                            "warning: the broker has forgotten this bridge, and any messages that it held for it",
+                        );
+                    }
+                    tell(News::Connected { has_session })?
                 }
                 Ok(Event::Incoming(Packet::SubAck(it))) => {
                     ensure!(

@@ -1,5 +1,5 @@
 //! The file of messages that the group will never take. To leave one unacknowledged would in time stop the broker from
-//! sending any, and to drop it would lose it.
+//! sending any, and to drop it would lose it. The messages that may be saved twice are listed in another such file.
 
 use std::{
     io::{self, Write},
@@ -14,15 +14,18 @@ use crate::{rotated_file::RotatedFile, text::count, times};
 
 pub struct Rejects {
     file: RotatedFile,
+    /// What is said of its messages.
+    fate: &'static str,
     unwritten: Vec<(serde_json::Value, &'static str)>,
 }
 
 impl Rejects {
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, fate: &'static str) -> anyhow::Result<Self> {
         let file =
             RotatedFile::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Self {
             file,
+            fate,
             unwritten: Vec::new(),
         })
     }
@@ -52,7 +55,8 @@ impl Rejects {
         saved.with_context(|| format!("cannot write {path}"))?;
         writeln!(
             io::stderr(),
-            "set {messages} aside in {path}, the first because {why}"
+            "{} {messages} in {path}, the first because {why}",
+            self.fate
         )
         .ok();
         Ok(())
@@ -69,7 +73,7 @@ mod tests {
     fn a_message_is_set_aside_where_an_operator_can_read_it_after_the_file_is_deleted() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("rejects.jsonl");
-        let mut rejects = Rejects::open(&path).unwrap();
+        let mut rejects = Rejects::open(&path, "set aside").unwrap();
         for topic in ["first", "second"] {
             let message = Message {
                 vehicle: Err(Message::NO_SUCH_VEHICLE),

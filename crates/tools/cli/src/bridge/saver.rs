@@ -1,7 +1,7 @@
-//! Saves messages as reports, each once and each vehicle's in order, through any outage of the group.
+//! Saves messages as reports, each once and each vehicle's in order, through any outage of the group or crash of the bridge.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     io::{self, Write},
     thread,
     time::{Duration, Instant},
@@ -15,7 +15,10 @@ use api::{
 use authority::Name;
 use wire::{MAX_REPORT_BYTES, Position, SessionId};
 
-use super::{Message, Rejects};
+use super::{
+    Journal, Message, Rejects,
+    journal::{Kept, Nth, Record, Sent},
+};
 use crate::{
     group::{Group, is_given_up},
     text::count,
@@ -26,7 +29,7 @@ use crate::{
 const LOOK_UPS_AT_A_TIME: usize = 32;
 const TELL_OF_A_STALL_EVERY: Duration = Duration::from_secs(10);
 
-type Unsaved<'a> = BTreeMap<SessionId, VecDeque<&'a Message>>;
+type Unsaved<'a> = BTreeMap<SessionId, VecDeque<(Nth, &'a Message)>>;
 
 pub struct Saver {
     group: Group,
@@ -35,7 +38,14 @@ pub struct Saver {
     /// Later numbers, for the sessions that had that one already. No other session is written under them, or this
     /// bridge could fence one that started after it.
     contested: HashMap<SessionId, u32>,
+    pub journal: Journal,
     rejects: Rejects,
+    /// Where the messages that may be saved twice are listed.
+    pub doubts: Rejects,
+    /// The sessions whose parts may have been saved by a try that was not answered.
+    unanswered: HashSet<SessionId>,
+    /// It is repeating an earlier bridge's parts, under that one's numbers.
+    is_resuming: bool,
     /// Only vehicles that the group knows, so the fleet bounds these.
     sessions: HashMap<Name, SessionId>,
     /// Of the sessions that this bridge alone has claimed under its number for them.
@@ -47,34 +57,83 @@ impl Saver {
     pub const MAX_BYTES: usize = 384 << 10;
     pub const MAX_MESSAGES: usize = 4000;
 
-    pub fn new(group: Group, rejects: Rejects) -> Self {
+    pub fn new(group: Group, journal: Journal, [rejects, doubts]: [Rejects; 2]) -> Self {
         Self {
             group,
             writer: await_second(times::now().0 / 1000 + 1),
             contested: HashMap::new(),
+            journal,
             rejects,
+            doubts,
+            unanswered: HashSet::new(),
+            is_resuming: false,
             sessions: HashMap::new(),
             positions: HashMap::new(),
         }
     }
 
-    /// Once this returns, each of `messages` is saved, or is on disk among the rejects.
-    pub fn save(&mut self, messages: &[Message]) -> anyhow::Result<()> {
-        let unknown = self.look_up(messages)?;
-        let mut unsaved = Unsaved::new();
-        for message in messages {
-            let known = |name| self.sessions.get(name).ok_or_else(|| &unknown[name]);
-            let session = message.vehicle.as_ref().and_then(known);
-            match session {
-                Err(why) => self.rejects.add(message, why),
-                _ if !(1..=MAX_REPORT_BYTES).contains(&message.payload.len()) => {
-                    self.rejects.add(message, "a report is 1 to 1,024 bytes")
-                }
-                Ok(&session) => unsaved.entry(session).or_default().push_back(message),
-            }
+    /// Settles what the journal has from an earlier bridge. Its parts go first, since a claim would fence them.
+    pub fn finish_earlier_batch(&mut self, read: impl Fn(&Kept) -> Message) -> anyhow::Result<()> {
+        let (messages, mut unsaved) = (self.unsettled(&read), Unsaved::new());
+        for (&session, sent) in &self.journal.state().sent {
+            self.positions.insert(session, sent.from);
+            self.contested.insert(session, sent.writer);
+            self.unanswered.insert(session);
+            unsaved.insert(
+                session,
+                sent.messages
+                    .iter()
+                    .map(|it| (*it, &messages[it]))
+                    .collect(),
+            );
         }
+        self.is_resuming = true;
         self.save_all(unsaved)?;
-        self.rejects.sync()
+        self.is_resuming = false;
+        self.positions.clear();
+        self.contested.clear();
+        self.save(read)
+    }
+
+    fn unsettled(&self, read: impl Fn(&Kept) -> Message) -> BTreeMap<Nth, Message> {
+        let kept = self.journal.state().unsettled.iter();
+        kept.map(|(&nth, it)| (nth, read(it))).collect()
+    }
+
+    /// Once this returns, each message of the journal is saved, or is on disk among the rejects.
+    pub fn save(&mut self, read: impl Fn(&Kept) -> Message) -> anyhow::Result<()> {
+        let messages = self.unsettled(read);
+        let unknown = self.look_up(messages.values())?;
+        let (mut unsaved, mut rejected) = (Unsaved::new(), Vec::new());
+        for (&nth, message) in &messages {
+            let known = |name| self.sessions.get(name).ok_or_else(|| &unknown[name]);
+            let why = match message.vehicle.as_ref().and_then(known) {
+                Err(why) => why,
+                _ if !(1..=MAX_REPORT_BYTES).contains(&message.payload.len()) => {
+                    "a report is 1 to 1,024 bytes"
+                }
+                Ok(&session) => {
+                    unsaved
+                        .entry(session)
+                        .or_default()
+                        .push_back((nth, message));
+                    continue;
+                }
+            };
+            self.rejects.add(message, why);
+            rejected.push(nth);
+        }
+        self.settle(Vec::new(), rejected)?;
+        self.save_all(unsaved)
+    }
+
+    fn settle(&mut self, answered: Vec<SessionId>, settled: Vec<Nth>) -> anyhow::Result<()> {
+        self.rejects.sync()?;
+        self.doubts.sync()?;
+        match answered.is_empty() && settled.is_empty() {
+            true => Ok(()),
+            false => self.journal.note(Record::Answered(answered, settled)),
+        }
     }
 
     fn writer_of(&self, session: &SessionId) -> u32 {
@@ -103,6 +162,78 @@ impl Saver {
         Ok(())
     }
 
+    /// Notes the parts, and sends them. Gives their outcomes.
+    fn send(
+        &mut self,
+        writer: u32,
+        unsaved: &[(&SessionId, &mut VecDeque<(Nth, &Message)>)],
+    ) -> anyhow::Result<Vec<(Part, Outcome)>> {
+        let (mut parts, mut sending) = (Vec::new(), Vec::new());
+        for &(&session, ref messages) in unsaved {
+            let Some(&from) = self.positions.get(&session) else {
+                parts.push(Part::claim(session));
+                continue;
+            };
+            let next = messages.iter().take(MAX_REPORTS_IN_A_PART);
+            let (messages, reports) = next
+                .map(|(nth, it)| (*nth, Payload(it.payload.clone())))
+                .unzip();
+            parts.push(Part::new(session, Some(from), reports));
+            sending.push(Sent {
+                session,
+                writer,
+                from,
+                messages,
+            });
+        }
+        let has_claim = sending.len() < parts.len();
+        sending.retain(|it| self.journal.state().sent.get(&it.session) != Some(it));
+        if !sending.is_empty() {
+            self.journal.note(Record::Sending(sending))?;
+        }
+        let (batch, mut tries) = (
+            Batch {
+                writer: Some(writer),
+                parts,
+            },
+            0,
+        );
+        let mut save = |server: &api::Client| {
+            tries += 1;
+            server.save_batch(&batch)
+        };
+        // Asking the group costs a second call, to check on the server first. But it is patient, and a claim cannot be repeated.
+        let outcomes = match (!has_claim).then(|| save(&self.group.last_to_answer())) {
+            Some(Ok(outcomes)) => outcomes,
+            _ => self.group.insist(save)?,
+        };
+        ensure!(
+            outcomes.len() == batch.parts.len(),
+            "a server left some parts unanswered"
+        );
+        if tries > 1 {
+            self.unanswered
+                .extend(batch.parts.iter().map(|it| it.session));
+        }
+        // It may be this server that is out of touch.
+        if (outcomes.iter()).any(|it| matches!(it, Outcome::TryAgain { .. })) {
+            self.group.move_on();
+            self.group.find_another_server();
+        }
+        Ok(batch.parts.into_iter().zip(outcomes).collect())
+    }
+
+    /// Whether a part may be saved although this answer does not say so.
+    fn is_in_doubt(&mut self, session: SessionId, outcome: Outcome) -> bool {
+        match outcome {
+            Outcome::TryAgain { .. } => _ = self.unanswered.insert(session),
+            Outcome::OverQuota { .. } => {}
+            Outcome::Saved(_) | Outcome::Gap(_) => _ = self.unanswered.remove(&session),
+            _ => return self.unanswered.remove(&session),
+        }
+        false
+    }
+
     /// A part that was not saved is the same at the next try, so it is saved once even if this try got through.
     /// Returns how long to wait before that.
     fn try_once(
@@ -112,41 +243,33 @@ impl Saver {
     ) -> anyhow::Result<Option<Duration>> {
         let mut unsaved = Vec::from_iter(unsaved);
         unsaved.retain(|(session, _)| self.writer_of(session) == writer);
-        let part = |&(&session, ref messages): &(&SessionId, &mut VecDeque<&Message>)| {
-            let Some(&position) = self.positions.get(&session) else {
-                return Part::claim(session);
-            };
-            let next = messages.iter().take(MAX_REPORTS_IN_A_PART);
-            let reports = next.map(|it| Payload(it.payload.clone())).collect();
-            Part::new(session, Some(position), reports)
-        };
-        let batch = Batch {
-            writer: Some(writer),
-            parts: unsaved.iter().map(part).collect(),
-        };
-        let save = |server: &api::Client| server.save_batch(&batch);
-        // Asking the group costs a second call, to check on the server first. But it is patient, and a claim cannot be repeated.
-        let has_claim = unsaved
-            .iter()
-            .any(|(it, _)| !self.positions.contains_key(it));
-        let outcomes = match (!has_claim).then(|| save(&self.group.last_to_answer())) {
-            Some(Ok(outcomes)) => outcomes,
-            _ => self.group.insist(save)?,
-        };
-        ensure!(
-            outcomes.len() == batch.parts.len(),
-            "a server left some parts unanswered"
-        );
-
-        let mut waits = Vec::new();
-        for ((part, outcome), (_, messages)) in batch.parts.iter().zip(&outcomes).zip(unsaved) {
+        let (mut waits, mut answered, mut settled) = (Vec::new(), Vec::new(), Vec::new());
+        let mut taken_over = None;
+        for ((part, outcome), (_, messages)) in
+            self.send(writer, &unsaved)?.into_iter().zip(unsaved)
+        {
             let session = part.session;
-            let mut reject = |why| messages.drain(..).for_each(|it| self.rejects.add(it, why));
-            match *outcome {
+            if self.is_in_doubt(session, outcome) || matches!(outcome, Outcome::Doubtful(_)) {
+                for (_, message) in messages.iter().take(part.reports.len()) {
+                    self.doubts.add(
+                        message,
+                        "the group can no longer tell whether an earlier try saved it",
+                    );
+                }
+            }
+            let mut reject = |why| {
+                for (nth, message) in messages.drain(..) {
+                    self.rejects.add(message, why);
+                    settled.push(nth);
+                }
+            };
+            match outcome {
                 Outcome::Saved(at) => {
-                    messages.drain(..part.reports.len());
+                    settled.extend(messages.drain(..part.reports.len()).map(|it| it.0));
                     self.positions.insert(session, at.into());
                 }
+                // They go again under this bridge's own number.
+                Outcome::Fenced { .. } if self.is_resuming => messages.clear(),
                 Outcome::Gap(at) if part.reports.is_empty() => {
                     self.positions.insert(session, at.into());
                 }
@@ -167,32 +290,33 @@ impl Saver {
                     writeln!(io::stderr(), "{warning}").ok();
                     self.positions.insert(session, at.into());
                 }
-                Outcome::Fenced { writer } => bail!(
-                    "a gateway that started at {} has taken over session {session}; run one bridge for each vehicle, \
-                     and check this machine's clock",
-                    times::date(api::WallTime(u64::from(writer) * 1000))
-                ),
+                Outcome::Fenced { writer } => taken_over = Some((session, writer)),
                 Outcome::NotGiven => reject("the vehicle has not been given to this gateway"),
                 Outcome::Revoked => reject("the vehicle is revoked"),
                 Outcome::OverQuota { retry_after_ms } | Outcome::TryAgain { retry_after_ms } => {
-                    waits.push(Duration::from_millis(retry_after_ms.into()))
+                    waits.push(Duration::from_millis(retry_after_ms.into()));
+                    continue;
                 }
             }
+            answered.push(session);
         }
-        // It may be this server that is out of touch.
-        if outcomes
-            .iter()
-            .any(|it| matches!(it, Outcome::TryAgain { .. }))
-        {
-            self.group.move_on();
-            self.group.find_another_server();
+        self.settle(answered, settled)?;
+        if let Some((session, writer)) = taken_over {
+            bail!(
+                "a gateway that started at {} has taken over session {session}; run one bridge for each vehicle, \
+                 and check this machine's clock",
+                times::date(api::WallTime(u64::from(writer) * 1000))
+            );
         }
         Ok(waits.into_iter().min())
     }
 
     /// Says of each name that has no session why it has none.
-    fn look_up(&mut self, messages: &[Message]) -> anyhow::Result<HashMap<Name, &'static str>> {
-        let names = messages.iter().filter_map(|it| it.vehicle.as_ref().ok());
+    fn look_up<'a>(
+        &mut self,
+        messages: impl Iterator<Item = &'a Message>,
+    ) -> anyhow::Result<HashMap<Name, &'static str>> {
+        let names = messages.filter_map(|it| it.vehicle.as_ref().ok());
         let mut new = Vec::from_iter(names.filter(|it| !self.sessions.contains_key(*it)));
         new.sort_unstable();
         new.dedup();

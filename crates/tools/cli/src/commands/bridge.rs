@@ -6,10 +6,11 @@ use anyhow::{Context, bail, ensure};
 use api::{Credentials, Identity};
 use authority::Paths;
 use rumqttc::MqttOptions;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     bridge::{
-        Rejects, Saver,
+        Journal, Rejects, Saver,
         mqtt::{self, Topic},
     },
     group::Target,
@@ -37,8 +38,8 @@ impl Bridge {
 
 /// Save each message of an MQTT topic as a report, and only then acknowledge it, until interrupted
 ///
-/// A message is saved twice only if the broker delivers it twice. docs/gateway.md says when that is, and how to set the
-/// broker up so that it drops none.
+/// It keeps a journal, so that a crash saves nothing twice. A message that it cannot tell from a repeat is saved, and is
+/// listed beside --rejects, in FILE.doubtful. docs/gateway.md says how to set the broker up so that it drops none.
 #[derive(clap::Args)]
 struct Mqtt {
     /// A broker on this machine
@@ -50,6 +51,9 @@ struct Mqtt {
     /// Where to keep the messages that the group will never take, as lines of {at_ms, topic, why, payload (base64)}
     #[arg(long, value_name = "FILE")]
     rejects: PathBuf,
+    /// Where to note the messages that have been passed on [default: beside --rejects, one for each broker and --client-id]
+    #[arg(long, value_name = "FILE")]
+    journal: Option<PathBuf>,
     /// The name under which the broker keeps messages while the bridge is away [default: one for each gateway and --topic]
     #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     client_id: Option<String>,
@@ -83,7 +87,19 @@ impl Mqtt {
         group.ask(api::Client::directory)?;
         group.watch_members();
         let stop = stop_on_signals()?;
-        let saver = Saver::new(group, Rejects::open(&self.rejects)?);
+        let lists = [
+            Rejects::open(&self.rejects, "set aside")?,
+            Rejects::open(
+                &self.rejects.with_added_extension("doubtful"),
+                "warning: may be repeating",
+            )?,
+        ];
+        let journal = self.journal.unwrap_or_else(|| {
+            let queue = xxh3_64(format!("{} {}", self.broker, options.client_id()).as_bytes());
+            self.rejects
+                .with_added_extension(format!("{queue:016x}.journal"))
+        });
+        let saver = Saver::new(group, Journal::open(&journal)?, lists);
         mqtt::run(options, &self.topic, saver, &stop)
     }
 

@@ -328,7 +328,7 @@ fn repeats_among(group: &Group, vehicle: &str, end: u32) -> Vec<u32> {
 }
 
 #[test]
-fn the_mqtt_bridge_loses_no_message_through_crashes_and_repeats_only_the_unacknowledged() {
+fn the_mqtt_bridge_loses_no_message_through_crashes_and_flags_any_that_it_repeats() {
     if !["mosquitto", "mosquitto_pub"]
         .into_iter()
         .all(|it| installed(it).is_some())
@@ -383,11 +383,16 @@ fn the_mqtt_bridge_loses_no_message_through_crashes_and_repeats_only_the_unackno
     let broker = broker.crash();
     signal_all(Signal::CONT);
     let mut bridge = broker.bridge();
-    assert!(
-        repeats_among(&group, "van", 900)
-            .iter()
-            .all(|it| *it >= 800)
-    );
+    let assert_flagged = |repeats: &[u32]| {
+        let flagged = fs::read_to_string(group.path("rejects.jsonl.doubtful")).unwrap();
+        for it in repeats {
+            let payload = serde_json::json!(Payload(it.to_string().into()));
+            assert_mentions(&flagged, &[&payload.to_string()]);
+        }
+    };
+    let repeats = repeats_among(&group, "van", 900);
+    assert!(repeats.iter().all(|it| *it >= 800));
+    assert_flagged(&repeats);
 
     // And these when the broker is.
     signal_all(Signal::STOP);
@@ -400,6 +405,7 @@ fn the_mqtt_bridge_loses_no_message_through_crashes_and_repeats_only_the_unackno
         repeats.iter().all(|it| (800..1000).contains(it)),
         "{repeats:?}"
     );
+    assert_flagged(&repeats);
     assert_eq!(rejects().lines().count(), 5);
 
     group.run("credential revoke depot");
