@@ -80,7 +80,7 @@ impl Responder {
                 .issuers
                 .iter()
                 .copied()
-                .find(|key| key.issuer() == issuer)
+                .find(|key| [key.issuer(), key.issuer().provisional()].contains(&issuer))
         };
         Ok(hello.greet(&self.0.private, signer, ephemeral)?)
     }

@@ -37,7 +37,7 @@ pub enum ClientError {
     /// No report was acknowledged for as long as the caller would wait. All are still in the outbox.
     #[error(
         "{unacknowledged} reports are still unacknowledged, as {group} has saved none for {patience:?}; \
-         check that the group is running there, and that these credentials are from that group"
+         check that the group is running there, and that these credentials are from that group, and registered there"
     )]
     Stalled {
         /// Where they were sent.

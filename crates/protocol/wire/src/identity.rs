@@ -49,6 +49,15 @@ impl RootPublic {
 )]
 pub struct Issuer(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 4]);
 
+impl Issuer {
+    /// How the same key is named in a certificate whose session may have been given to another vehicle too. Servers take
+    /// such a one only once it is registered. It guards against mistakes, not against its holder, so it is not signed.
+    #[must_use]
+    pub fn provisional(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+}
+
 /// A signature does not verify under the key that should have made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it was not signed by this group's root key")]

@@ -35,6 +35,13 @@ pub struct Enrolled {
 }
 
 impl Batch {
+    /// For ids that only this ledger has been asked about. Its vehicles are served once they are registered.
+    #[must_use]
+    pub fn provisional(mut self, is_provisional: bool) -> Self {
+        self.enroller.is_provisional = is_provisional;
+        self
+    }
+
     /// For ids whose hashes the group has given to other names, of which the ledger here knows nothing.
     #[must_use]
     pub fn passing_over(mut self, sessions: &[SessionId]) -> Self {

@@ -21,6 +21,8 @@ pub struct Enroller {
     prefixes_near: BTreeMap<SiteId, Vec<Prefix>>,
     /// What simulated vehicles' private keys are derived from.
     simulation_secret: Secret,
+    /// See [`wire::Issuer::provisional`].
+    pub(crate) is_provisional: bool,
 }
 
 /// [`Credentials`] without `private_key`, for a vehicle that made its own key and adds it itself.
@@ -72,6 +74,7 @@ impl Enroller {
                 })
                 .collect(),
             simulation_secret: Secret::random(&mut rand::rng()),
+            is_provisional: false,
         }
     }
 
@@ -103,7 +106,7 @@ impl Enroller {
     }
 
     pub(crate) fn certify(&self, session: SessionId, public: PublicKey) -> PublicCredentials {
-        let certificate = self.signer.certify_vehicle(session, public);
+        let certificate = self.marked(self.signer.certify_vehicle(session, public));
         PublicCredentials {
             version: CredentialsVersion,
             certificate,
@@ -113,10 +116,19 @@ impl Enroller {
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
+        let credentials = self.signer.enroll(session, private_key, self.handshake_key);
         Credentials {
             pass: self.pass_key.pass_for(session),
-            ..self.signer.enroll(session, private_key, self.handshake_key)
+            certificate: self.marked(credentials.certificate),
+            ..credentials
         }
+    }
+
+    fn marked(&self, mut certificate: VehicleCertificate) -> VehicleCertificate {
+        if self.is_provisional {
+            certificate.issuer = certificate.issuer.provisional();
+        }
+        certificate
     }
 }
 

@@ -1,6 +1,7 @@
 //! `enroll`: gives a vehicle, or a whole fleet, its session and its credentials.
 
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     io::Write,
     path::{Path, PathBuf},
@@ -11,7 +12,7 @@ use api::Registration;
 use authority::{
     Applicant, AtomicFile, Authority, Batch, Delegate, Name, NewKey, Paths, PlanError,
 };
-use directory::{Layout, LogId, PrefixClaims, SiteId};
+use directory::{GroupVersion, Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
 use wire::{PublicKey, SessionId};
@@ -40,8 +41,8 @@ const LABELS: [&str; 6] = ["name", "total", "totals", "subtotal", "grand total",
 ///
 /// Given an enroller's folder as --credentials, it needs the group too. With the root key it does not.
 /// If the group can be reached it is told, so that any admin can look the vehicle up and revoke it before it
-/// has ever connected. If no server answers, tell it later with `wrenfield register`. If one answers, this fails unless
-/// every vehicle is registered, and `wrenfield register` finishes the job.
+/// has ever connected. If no server answers, the vehicle can report only once `wrenfield register` has told it. If one
+/// answers, this fails unless every vehicle is registered, and `wrenfield register` finishes the job.
 #[derive(clap::Args)]
 pub struct Enroll {
     /// What to call the vehicle. A name has one session for life
@@ -69,10 +70,25 @@ pub struct Enroll {
     /// The new file for the fleet's credentials: a line of JSON for each, {name, session, credentials}
     #[arg(long, value_name = "FILE", requires = "csv")]
     out: Option<PathBuf>,
+    /// Nothing but this folder enrols for the group, not even a copy of it. So a vehicle may report before it is registered
+    // It spares a factory that is offline the trip with its ledger. Off by default, since two folders can give two vehicles
+    // one session. Turn it on if there is no second folder. See journal/bug-1576-two-ledgers-give-out-one-id.md.
+    #[arg(long, env = "WRENFIELD_ONLY_LEDGER", value_parser = clap::builder::BoolishValueParser::new())]
+    only_ledger: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
     target: Target,
+}
+
+/// The certificates must be made again, as provisional ones.
+#[derive(Debug)]
+struct Unchecked;
+
+impl std::fmt::Display for Unchecked {
+    fn fmt(&self, to: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        to.write_str("the group did not say whether the sessions are free")
+    }
 }
 
 fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
@@ -160,6 +176,10 @@ impl Enroll {
         let has_answered = seen.is_some()
             && (group.as_mut()).is_ok_and(|it| it.ask(api::Client::directory).is_ok());
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
+        // Servers of release 0.3.0 would take a provisional certificate for a stranger's.
+        let needs_the_group =
+            !self.only_ledger && authority.directory().group_version() >= GroupVersion::V4;
+        let is_provisional = Cell::new(needs_the_group && !has_answered);
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
             check_none_is_given_up(&theirs, vehicles)?;
@@ -172,19 +192,31 @@ impl Enroll {
                 anyhow::Ok(())
             };
             let mut ways = group.iter_mut().chain(&mut seen);
-            if let Some(group) =
-                ways.find_map(|it| it.ask(api::Client::health).is_ok().then_some(it))
-                && let Err(error) = ask(group)
-                && (has_enrollers || error.is::<api::Refusal>())
-            {
-                return Err(error);
+            let way = ways.find_map(|it| it.ask(api::Client::health).is_ok().then_some(it));
+            match way.map(&mut ask) {
+                Some(Ok(())) => {}
+                Some(Err(error)) if has_enrollers || error.is::<api::Refusal>() => {
+                    return Err(error);
+                }
+                _ if needs_the_group && !is_provisional.replace(true) => bail!(Unchecked),
+                _ => {}
             }
             if let Some(latest) = &latest {
                 blocked = blocked_among(latest, &at_shards, vehicles);
             }
             self.check_no_row_is_blocked(&blocked)
         };
-        let enrolled = self.enroll(paths, || authority.begin_batch_in(&layout), &layout, check)?;
+        let batch = || {
+            Ok(authority
+                .begin_batch_in(&layout)?
+                .provisional(is_provisional.get()))
+        };
+        let enrolled = self.enroll(paths, batch, &layout, check)?;
+        if is_provisional.get() {
+            eprintln!(
+                "note: the group could not say that no other vehicle has such a session, so it saves no report before the vehicle is registered"
+            );
+        }
         let blocked = check_none_is_blocked(&blocked);
         register_unless_offline(group, has_answered, enrolled).and(blocked)
     }
@@ -335,6 +367,7 @@ impl Enroll {
                 Some(api::Refusal::HashTaken { wanted, .. }) if !taken.contains(wanted) => {
                     taken.push(*wanted)
                 }
+                _ if outcome.as_ref().is_err_and(|it| it.is::<Unchecked>()) => {}
                 _ => return outcome,
             }
         }

@@ -15,7 +15,7 @@ use crate::{
 
 /// Tell the group of vehicles that were enrolled while it could not be reached. It is safe to repeat
 ///
-/// Those that the root enrolled can report without this. But their reports have no name in the feed until it is done.
+/// They cannot report until it is done, unless `enroll` was given --only-ledger. Even then, their reports have no name in the feed.
 #[derive(clap::Args)]
 pub struct Register {
     /// A copy of the list of vehicles, which holds no secrets [default: the authority's, or the enroller's]

@@ -15,7 +15,7 @@ use super::{session::Session, writers::Shared};
 /// but an [unmarked](Stop::is_unmarked) one goes before any other.
 const MAX_STOPS: usize = 32_768;
 /// The most that one takes in a checkpoint.
-const STOP_BYTES: u64 = 80;
+const STOP_BYTES: u64 = 88;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Stop {

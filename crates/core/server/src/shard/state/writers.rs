@@ -23,20 +23,36 @@ pub enum Tenure {
 pub struct Shared {
     first: u64,
     last: u64,
+    /// The writer that alone has its number, and so may repeat its own parts, or 0.
+    but_for: u32,
 }
 
 impl Shared {
-    /// `earlier` and `seq`, but for those that no part can span from the session's `next`.
-    pub fn with(earlier: Option<Self>, seq: u64, next: u64) -> Self {
-        let earlier = earlier.filter(|it| it.last + GatewayPart::MAX_REPORTS as u64 >= next);
+    pub fn at(seq: u64, but_for: u32) -> Self {
         Self {
-            first: earlier.map_or(seq, |it| it.first.min(seq)),
-            last: earlier.map_or(seq, |it| it.last.max(seq)),
+            first: seq,
+            last: seq,
+            but_for,
         }
     }
 
-    pub fn covers(self, part: &GatewayPart) -> bool {
-        (part.expected).is_some_and(|it| (self.first..=self.last).contains(&it.next))
+    /// Adds `earlier`, unless no part can reach from there to the session's `next`.
+    pub fn and(self, earlier: Option<Self>, next: u64) -> Self {
+        let earlier = earlier.filter(|it| it.last + GatewayPart::MAX_REPORTS as u64 >= next);
+        earlier.map_or(self, |it| Self {
+            first: it.first.min(self.first),
+            last: it.last.max(self.last),
+            but_for: if it.but_for == self.but_for {
+                it.but_for
+            } else {
+                0
+            },
+        })
+    }
+
+    pub fn covers(self, writer: u32, part: &GatewayPart) -> bool {
+        writer != self.but_for
+            && (part.expected).is_some_and(|it| (self.first..=self.last).contains(&it.next))
     }
 }
 

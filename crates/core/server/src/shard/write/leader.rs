@@ -354,8 +354,9 @@ impl Leader {
         if revoked || registered.is_some_and(|registered| registered != public_key) {
             return Verdict::Revoked;
         }
-        // An enroller's word counts only once it is registered, which a revoked one cannot do. This may be
-        // an honest vehicle whose registration is still to come, so it is not told to give up.
+        // An enroller's word counts only once it is registered, which a revoked one cannot do. So does the root's, if it
+        // is provisional. This may be an honest vehicle whose registration is still to come, so it is not told to
+        // give up.
         if registered.is_none() && !by_root {
             return Verdict::Superseded;
         }

@@ -48,23 +48,25 @@ impl Leader {
         view: &LeaderView<'_>,
     ) {
         let next = session.position.next;
-        let seq = match (outcome, part.expected) {
+        let news = match (outcome, part.expected) {
             _ if part.writer != Writer::OfBatch || self.ledger.version < GroupVersion::V4 => return,
             // Its process may start again with a later number, and repeat it.
-            (PartOutcome::Fenced(_), Some(from)) if from.next <= next => from.next,
-            (PartOutcome::Saved(..), None) => next,
+            (PartOutcome::Fenced(rival), Some(from)) if from.next <= next => {
+                Shared::at(from.next, rival)
+            }
+            (PartOutcome::Saved(..), None) => Shared::at(next, 0),
             (
                 PartOutcome::Conflict(at)
                 | PartOutcome::Gap(at)
                 | PartOutcome::Passed(at)
                 | PartOutcome::Doubtful(at),
                 _,
-            ) if session.tenure() != Some(Tenure::Claimed) => at.next,
+            ) if session.tenure() != Some(Tenure::Claimed) => Shared::at(at.next, 0),
             _ => return,
         };
         let stop = self.mail.stops().of(part.session, part.key);
         let mut stop = stop.unwrap_or_else(|| Stop::before_any_report(session));
-        let shared = Some(Shared::with(stop.shared, seq, next));
+        let shared = Some(news.and(stop.shared, next));
         if std::mem::replace(&mut stop.shared, shared) != shared {
             self.change_mail(
                 Change::Stops(Stops::one(part.session, part.key, stop)),
@@ -84,6 +86,6 @@ pub(super) fn may_be_anothers(
     let are_from_before_its_claim = part.writer != Writer::OfBatch
         && (writer != session.writer() || repeated as u64 > session.saved_since_opening())
         && stop.is_none_or(|it| it.writer != writer);
-    let is_shared = (stop.and_then(|it| it.shared)).is_some_and(|it| it.covers(part));
+    let is_shared = (stop.and_then(|it| it.shared)).is_some_and(|it| it.covers(writer, part));
     repeated > 0 && (are_from_before_its_claim || is_shared)
 }

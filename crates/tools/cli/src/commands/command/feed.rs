@@ -65,7 +65,7 @@ impl Feed {
             );
         }
         let moved = self.cursors.as_deref().filter(|_| delivery.can_confirm());
-        let _lock = moved.map(lock_beside).transpose()?;
+        let _lock = moved.map(|it| lock_beside(it, "feed")).transpose()?;
         let mut cursors = self
             .cursors
             .as_deref()

@@ -103,6 +103,7 @@ impl Shell {
             .env("RUNTIME_DIRECTORY", self.memory.path())
             .env("WRENFIELD_UNPROTECTED_STORE", "1")
             .env("WRENFIELD_NEW_LINES", "1")
+            .env("WRENFIELD_ONLY_LEDGER", "1")
             .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())
