@@ -8,4 +8,6 @@ Nothing in such a session tells it from a tracker's. So every key that has been 
 
 Each replaced tracker now takes up to 80 bytes of its shard's checkpoints, within the same limit of 32,768 stops.
 
+A shard that has that many may have forgotten a gateway's stop. It then answers [`doubtful`](the-group-issues-writers-numbers.md) to a part whose bytes it has, where `conflict` had it saved twice.
+
 The tests are `gateways/part_from_before_the_upgrade.py` and `replaced_trackers_displace_no_gateways_stop`.

@@ -1,16 +1,24 @@
-# Bug 848: a repeat of a `send` that failed saves its lines twice
+# Bug 848: a repeat of a `send` that failed saved its lines twice
 
-Status: open, and no fix is possible. Found by a tester of known limits.
+Status: fixed. Found by a tester of known limits.
 
-A `send` that gives up keeps its lines in the outbox, and says not to repeat them. A user or a script that repeats the command anyway has them saved twice.
+A `send` that gives up keeps its lines in the outbox. A user or a script that repeated the command had them saved twice.
 
-Nothing in the second run can tell a repeat from new reports. `echo "door open" | wrenfield send van` in a tunnel, twice, is the same two commands whether the door opened once or twice.
-Both cases have the same input, outbox and answers, so any `send` does the same in both, and either repeats a line in one or loses a line in the other.
+This entry once said that no fix is possible, since `echo "door open" | wrenfield send van` in a tunnel, twice, is the same two commands whether the door opened once or twice. That shows only that `send` cannot guess. It can refuse, and let the caller say.
 
-| Option | Why not |
+| Option | Why not, or why |
 |---|---|
 | Skip input that equals what the failed run took | It loses the second "door open", with exit 0. That is bug 840 again |
-| Refuse such input unless a flag says which it is | A script that follows today's help would drop its reports while out of coverage |
-| A `--key` for each run, as `command send` has | It is safe, but helps only callers that give one. It was not built |
+| Only a `--key` | It helps only callers that give one |
+| Refuse only while the failed run's lines still wait | Any other run delivers them, and the repeat after that is saved twice |
+| Compare only the first line | Every file with one header would be refused |
+| Compare all the lines that were taken | A live stream would be held back for as long as it matched, and the note would have no bound |
+| **A key, and without one a refusal if the first 32 lines match** | `--resume` and `--new` are the ways on. A script that sends equal lines out of coverage must now give `--new` |
 
-The test, which is expected to fail, is `gateways/repeat_of_a_failed_send_saves_lines_twice.py`.
+**How much a killed run took.** A count in a file of its own would need two more syncs for each push, and would still be wrong between them. The outbox already stores a serial with each report. So a run notes the serials once, before its first push, and the next run subtracts. Urgent lines overtake others, so there is a count for each outbox.
+
+**The price.** A run writes and syncs one small file for each of its first 32 lines that comes by itself. After a kill, a key's input is checked only as far as that note. Beyond it, the key is the caller's word.
+
+**Bug 3003** was beside it. `send` looked its group's name up before it opened the outbox, so with no DNS it kept nothing. The look-up now has its own thread, since one try can block for many seconds, and the client begins with no address.
+
+**Tests.** `gateways/repeat_of_a_failed_send_saves_lines_twice.py`, `commands::send_keeps_its_lines_with_no_dns_and_saves_a_repeat_of_them_once`, and those in `send/repeats.rs`.

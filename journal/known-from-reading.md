@@ -39,7 +39,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 17, W6 | The bridge saves MQTT messages twice after a kill | Impossible at QoS 1, argued: a message has no lasting identity. Not yet tried: QoS 2 |
 | 18 | A gateway's part is saved twice if its answer is lost while the vehicle goes to a tracker and back (also in W6) | Fixed: [1366](bug-1366-a-part-is-repeated-after-a-spell-with-a-tracker.md) |
 | 19, W7 | Firmware saves a report twice after its flash destroys one | Open beside an urgent report, after two reboots: [1365](bug-1365-a-destroyed-report-repeats-another-beside-an-urgent-one.md). Impossible if the newest records are wiped, argued: no trace is left. Not yet tried: a power cut with a full flash and a bad sector |
-| 20 | A repeat of a failed `send` saves its lines twice | Impossible, argued: new lines that are equal look the same ([848](bug-848-a-repeated-send-saves-lines-twice.md)) |
+| 20 | A repeat of a failed `send` saves its lines twice | Fixed, by a key or a refusal ([848](bug-848-a-repeated-send-saves-lines-twice.md)) |
 | 21, W1 | Reads by date are short if every clock is slow at a restore | Fixed if the store has a later footprint: [650](bug-650-every-clock-is-slow-at-a-restore.md). Otherwise impossible, argued: a right restore at an earlier date looks the same |
 | 22, W2 | `status` says `healthy` after an election, though packets have been refused for 7 s | Fixed: [781](bug-781-status-missed-refusals-across-an-election.md). It was never reproduced, so only a unit test shows that |
 | 23 | A server that cannot reach some peers looks healthy, and its vehicles stall | Fixed: [810](bug-810-a-server-with-missing-paths-looked-healthy.md) |
@@ -53,7 +53,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | W10 | A sole survivor whose clock was slow only within a pause dates reports early | Impossible, argued: it looks like a step of the wall clock ([299](bug-299-a-sole-survivor-spread-a-slow-date.md)) |
 | W11 | `made_ms` is late if a vehicle's clock starts again at each boot | Impossible, argued: no clock ran while it was off |
 | W12 | `enroll` succeeds with useless credentials when it cannot see a block | Fixed: [1572](bug-1572-enroll-missed-an-unlisted-block.md). Impossible offline, argued: nothing in its reach knows. `register` then fails and names the vehicle, shown |
-| W13 | Two unregistered names with one hash get one id from two offline ledgers | Open, and shown to mix their reports: [1576](bug-1576-two-ledgers-give-out-one-id.md) |
+| W13 | Two unregistered names with one hash get one id from two offline ledgers | Fixed: [1576](bug-1576-two-ledgers-give-out-one-id.md) |
 | W14 | Three confusing messages, of `send`, `restore` and `query` | Fixed: [1574](bug-1574-two-messages-misled.md). That of `restore` is no bug, argued: one table is a forecast, and the other the result |
 | | **Stops and stalls** | |
 | 28, H5 | A shard stops if two voters fail just as a third returns | Impossible to fix safely on five servers, shown by the quorum model: a reboot would look like a loss ([813](bug-813-two-fail-as-a-third-returns.md)) |

@@ -17,4 +17,4 @@ The ledger takes the first choice that it does not list. If the group has given 
 - A look-up stopped waiting for a silent shard once any registered vehicle had the hash. That vehicle may now be the other of a pair, and the answer would have been "no such vehicle". So a look-up carries 64 more bits of the hash.
 - A checkpoint stores names without ids. A later choice is marked on its line. To work it out while writing would hash every name at every fold.
 
-**Left.** A vehicle at a later choice that has never been registered is found by name only where its ledger is. Two ledgers that are both away from the group can still [give out one id](bug-1576-two-ledgers-give-out-one-id.md), and `register` then refuses the second.
+**Left.** A vehicle at a later choice that has never been registered is found by name only where its ledger is. Two ledgers that are both away from the group can still [give out one id](bug-1576-two-ledgers-give-out-one-id.md), but neither vehicle is served until `register` has chosen one.

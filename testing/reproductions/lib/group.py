@@ -25,7 +25,9 @@ BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
 TIMED_OUT = 124
 os.environ["WRENFIELD_UNPROTECTED_STORE"] = "1"  # Most cases' stores are folders.
 os.environ["WRENFIELD_NEW_LINES"] = "1"  # Cases send equal reports until one is acknowledged.
-os.environ["WRENFIELD_ONLY_LEDGER"] = "1"  # Cases need vehicles that report unregistered, as earlier releases' do.
+os.environ["WRENFIELD_ONLY_LEDGER"] = (
+    "1"  # Cases need vehicles that report unregistered, as earlier releases' do.
+)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
 

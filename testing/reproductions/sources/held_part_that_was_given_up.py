@@ -1,9 +1,12 @@
 """Bug 1344. A gateway misses the answer to a part, and the operator then gives up that report. The gateway sends the part again and obeys
-the answer, which must not be that the report is saved already. Another van's next part must be saved with no conflict."""
+the answer, which must not be that the report is saved already. Another van's next part must be saved with no conflict.
+
+With `revoked`, the vehicle is revoked first. The answer must then be `doubtful`, since a refusal would pass for unsaved."""
 
 import base64
 import glob
 import os
+import sys
 
 from group import need, verdict
 from https import call
@@ -51,6 +54,18 @@ def has_given_up_both():
 
 
 need(until(has_given_up_both, 300), "the objects to be given up")
+if "revoked" in sys.argv:
+    group.must("revoke", "holder")
+    session = call(group, 1, "admin", "GET", "/v1/vehicles/holder")[1]["session"]
+    batch = {"writer": 1, "parts": [{"session": session, "reports": ["Zmlyc3Q="], **start}]}
+    answers = []
+
+    def is_answered():
+        answers.append(call(group, 1, "credentials/depot.gateway", "POST", "/v1/batches", batch))
+        return answers[-1][0] in (200, 409)
+
+    need(until(is_answered, 120), "an answer")
+    verdict((status := answers[-1][1]["parts"][0]["status"]) != "doubtful", f"the part is {status}")
 save("holder", b"first", start)
 save("other", b"second", ends["other"])
 left = [group.query(van, "--skip-lost")[0] for van in ends]
