@@ -19,11 +19,15 @@ def publish(name, text):
     published[name].append(text)
 
 
+def await_reports(name, last):
+    tries = (broker.await_reports(name, last) for _ in range(6))
+    return next((it for it in tries if last in it), [])
+
+
 def await_all(last):
     for name in published:
         publish(name, last)
-    tries = {name: (broker.await_reports(name, last) for _ in range(6)) for name in published}
-    return {name: next((it for it in tries[name] if last in it), []) for name in published}
+    return {name: await_reports(name, last) for name in published}
 
 
 for run in range(6):
