@@ -11,8 +11,6 @@ del os.environ["WRENFIELD_ONLY_LEDGER"]
 group = Group([1] * 5).found()
 own, copy = group.dir, shutil.copytree(group.dir, f"{group.root}/copy")
 first, second, offline = "van-4275327", "van-20624869", ("--api", f"{group.net}.200:1")
-group.must("enroll", "vouched", "--only-ledger", *offline)
-need(group.send("vouched", ["hello"], via=1, patience=90), "a vehicle of the only ledger cannot report")
 for name, folder in (first, own), (second, copy):
     group.dir = folder
     group.must("enroll", name, *offline)
@@ -20,6 +18,8 @@ for name, folder in (first, own), (second, copy):
         verdict(True, f"{name} was served, though its id was not known to be its own")
 
 group.dir = own
+group.must("enroll", "vouched", "--only-ledger", *offline)
+need(group.send("vouched", ["hello"], via=1, patience=90), "a vehicle of the only ledger cannot report")
 group.must("register")
 need(group.send(first, [], via=1, patience=90), "a registered vehicle cannot report")
 group.dir = copy
