@@ -6,7 +6,7 @@ A part was saved and its answer was lost. The vehicle was revoked, or given a tr
 
 The leader refused before it looked at what was saved. It now answers `saved` to a part that ends exactly where the same writer's reports do, by their hash. Nothing is written, and every other part is refused as before.
 
-Where a loss has put the session in doubt, the leader cannot vouch for the part. It now answers [`doubtful`](the-group-issues-writers-numbers.md) there, in place of the refusal. And the bridge [lists as doubtful](the-bridge-keeps-a-journal.md) every message that is refused after a try that went unanswered, on any version.
+Where a loss has put the session in doubt, the part is still `saved` if it was saved after the lost span. Otherwise the leader cannot vouch for it, and now answers [`doubtful`](the-group-issues-writers-numbers.md) in place of the refusal. And the bridge [lists as doubtful](the-bridge-keeps-a-journal.md) every message that is refused after a try that went unanswered, on any version.
 
 The session's position alone could not be used. The new tracker may have saved the same bytes, and a message that was never saved would then be acknowledged.
 

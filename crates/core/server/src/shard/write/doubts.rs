@@ -114,7 +114,7 @@ impl Leader {
         }
     }
 
-    fn may_lack_any_from(
+    pub(super) fn may_lack_any_from(
         &self,
         seq: u64,
         id: SessionId,

@@ -189,19 +189,21 @@ impl Leader {
         } else {
             return None;
         };
-        let is_sure =
-            is_kept && !may_be_anothers((writer, part), part.reports.len(), session, stop);
         let is_its_last = writer == last_writer
             && !part.reports.is_empty()
             && unsaved(part, end).is_ok_and(<[_]>::is_empty);
         if !is_its_last || view.is_given_up {
-            None
+            return None;
         } else if self.must_await_parent(id, |_| part.expected.map(|it| it.next), view) {
-            Some(PartOutcome::NOT_NOW)
-        } else if is_sure && !self.is_in_doubt(id, session, view) {
-            Some(PartOutcome::Saved(end, 0))
-        } else {
+            return Some(PartOutcome::NOT_NOW);
+        }
+        let first = end.next - part.reports.len() as u64;
+        let may_be_lost = (!is_kept || self.is_in_doubt(id, session, view))
+            && (first >= position.next || self.may_lack_any_from(first, id, session, view));
+        if may_be_lost || may_be_anothers((writer, part), part.reports.len(), session, stop) {
             (self.ledger.version >= GroupVersion::V4).then_some(PartOutcome::Doubtful(end))
+        } else {
+            Some(PartOutcome::Saved(end, 0))
         }
     }
 
