@@ -23,6 +23,10 @@ impl World {
     }
 
     pub fn bootstrap(&mut self) {
+        // It names processes, and a storm restarts those until the migration has reached every disk.
+        if self.is_being_migrated() {
+            return;
+        }
         let servers = self.founding.layout.members.keys().copied();
         let unknown = Vec::from_iter(
             servers

@@ -25,9 +25,8 @@ impl World {
     pub(crate) fn narrow_mandate(&mut self, server: ServerId) {
         let process = self.machines[&server].process.as_ref();
         let seen = process.expect("it has just answered").server.directory();
-        if self.is_past_version_1()
-            && let Some(request) =
-                self.request_for(Mandate::for_just(seen.archive.as_ref(), seen.retention))
+        if let Some(request) =
+            self.request_for(Mandate::for_just(seen.archive.as_ref(), seen.retention))
         {
             self.operator.narrowing = Some(request);
         }

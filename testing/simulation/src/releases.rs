@@ -1,14 +1,16 @@
 //! Servers of two releases in one group.
 //!
-//! Every server runs today's code, which must keep to the previous release's formats until the upgrade is finalised.
-//! Anything else that is sent or stored before then panics. Afterwards a server of the previous release acts as the
-//! real one does: it does not start on a disk that is marked, and on any other it can read no frame.
-//! `testing/audit/under_faults` tries the real one.
+//! Every server runs today's code, which must keep to group version 3 until the upgrade is finalised. Anything else that
+//! is sent or stored before then panics. Afterwards a server of the previous release acts as the real one does: it does
+//! not start on a disk that is marked, and on any other it can read no frame. `testing/audit/under_faults` tries the real one.
+//!
+//! No code here runs a group on version 1 or 2. One that is founded so has only this release's servers, which must stay
+//! idle until it is finalised. `testing/reproductions/released` migrates disks that the real releases have filled.
 
 use std::collections::BTreeSet;
 
-use directory::{FormatNumbers, GroupVersion, LogId, ServerId, Signed};
-use server::{LogChange, Outbox, Request};
+use directory::{FormatNumbers, GroupVersion, ServerId, Signed};
+use server::{Health, Outbox, Request};
 
 use crate::World;
 
@@ -20,33 +22,32 @@ const MARKS: FormatNumbers<&str> = FormatNumbers([
     "wrenfield-v4",
     "wrenfield-v5",
 ]);
-// Release 0.1.0's.
-const RAFT_MESSAGE: u8 = 7;
-const KINDS_OF_MESSAGE: u8 = 21;
-const ENTRY: u8 = 12;
-type Header = (Option<(u64, u64)>, u64, u32, Option<u64>, u8);
+/// The latest version that the previous release knows.
+pub(crate) const PREVIOUS: GroupVersion = GroupVersion::V3;
 
 pub(crate) struct Releases {
-    /// The latest version that the release before the upgrade knows.
-    pub previous: GroupVersion,
+    founded_on: GroupVersion,
     /// Those whose next process would be of the previous release.
     pub installed_previous: BTreeSet<ServerId>,
     started_previous: BTreeSet<ServerId>,
     is_unfinalised: bool,
+    /// Until every disk of a group that was founded on version 1 or 2 is marked.
+    is_being_migrated: bool,
     /// How many times a server has gone back before that.
     pub rollbacks: u64,
 }
 
 impl Releases {
     pub fn new(founded_on: GroupVersion, servers: impl Iterator<Item = ServerId>) -> Self {
-        founded_on.forbid_later_on_this_thread();
+        founded_on.max(PREVIOUS).forbid_later_on_this_thread();
         let is_unfinalised = founded_on < GroupVersion::CURRENT;
-        let previous = BTreeSet::from_iter(servers.filter(|_| is_unfinalised));
+        let previous = BTreeSet::from_iter(servers.filter(|_| founded_on == PREVIOUS));
         Self {
-            previous: founded_on.min(GroupVersion::V3),
+            founded_on,
             installed_previous: previous.clone(),
             started_previous: previous,
             is_unfinalised,
+            is_being_migrated: founded_on.needs_migration(),
             rollbacks: 0,
         }
     }
@@ -59,14 +60,12 @@ impl Releases {
     }
 
     pub fn can_read(&self, id: ServerId, frame: &[u8]) -> bool {
-        !self.started_previous.contains(&id) || self.is_of_previous_release(frame)
+        !self.started_previous.contains(&id) || is_of_previous_release(frame)
     }
 
-    fn is_of_previous_release(&self, frame: &[u8]) -> bool {
-        match frame.first().and_then(|it| FRAMES.version_of(*it)) {
-            Some(version) if self.previous > GroupVersion::V1 => version <= self.previous,
-            _ => is_of_first_release(frame).is_some(),
-        }
+    /// The previous release refuses a finalisation whose version it does not know.
+    pub fn can_take(&self, id: ServerId, request: &Request) -> bool {
+        !self.started_previous.contains(&id) || !matches!(request, Request::Finalise(_))
     }
 
     /// For what is laid out by hand. Encoding anything else in a later version has panicked already.
@@ -76,43 +75,22 @@ impl Releases {
         }
         for (_, frame) in &out.frames {
             assert!(
-                self.is_of_previous_release(frame),
+                is_of_previous_release(frame),
                 "server {id} sent a frame that the previous release cannot read: {frame:?}"
             );
         }
-        if self.previous > GroupVersion::V1 {
-            return;
-        }
-        for (log, change) in out.log.iter().flat_map(|batch| &batch.changes) {
-            if let (LogId::Shard(_), LogChange::Write(write)) = (log, change) {
-                for entry in write.entries.iter().filter_map(replication::proposal_in) {
-                    assert!(
-                        server::decompress(entry).is_some_and(|it| it.starts_with(&[ENTRY])),
-                        "server {id} logged an entry of {log} that the previous release cannot read"
-                    );
-                }
-            }
+        if self.founded_on.needs_migration() {
+            assert!(
+                out.log.is_none(),
+                "server {id} wrote to its log before its group was migrated"
+            );
         }
     }
 }
 
-/// Goes by the frame's outline, and not by the fields of its messages.
-fn is_of_first_release(frame: &[u8]) -> Option<()> {
-    let (_, mut rest) =
-        postcard::take_from_bytes::<Header>(frame.strip_prefix(&[FRAMES.of(GroupVersion::V1)])?)
-            .ok()?;
-    while let Some((&kind, after)) = rest.split_first() {
-        let (length, after) = after.split_first_chunk()?;
-        let body;
-        (body, rest) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        let is_known = match kind {
-            0 => postcard::from_bytes::<(LogId, u8)>(body).ok()?.1 == RAFT_MESSAGE,
-            1 => *body.first()? < KINDS_OF_MESSAGE,
-            _ => false,
-        };
-        is_known.then_some(())?;
-    }
-    Some(())
+/// No frame is ever in an earlier version, which a server of release 0.1.0 or 0.2.0 could read.
+fn is_of_previous_release(frame: &[u8]) -> bool {
+    frame.first() == Some(&FRAMES.of(PREVIOUS))
 }
 
 impl World {
@@ -136,20 +114,39 @@ impl World {
         is_ready
     }
 
+    /// Every server says why it is idle, and no report has been acknowledged.
+    pub fn assert_that_it_awaits_migration(&self) {
+        for (id, machine) in &self.machines {
+            let health = machine.running().map(|it| it.server.health());
+            assert_eq!(health, Some(Health::NotFinalised), "server {id}");
+        }
+        assert!((0..self.fleet.len()).all(|it| self.acked(it) == 0));
+    }
+
+    pub(crate) fn is_being_migrated(&mut self) -> bool {
+        let releases = &self.releases;
+        self.releases.is_being_migrated = releases.is_being_migrated
+            && !self
+                .servers()
+                .iter()
+                .all(|it| self.is_marked_as_upgraded(*it));
+        self.releases.is_being_migrated
+    }
+
     pub(crate) fn is_finalised(&self) -> bool {
         !self.releases.is_unfinalised
     }
 
-    pub(crate) fn is_past_version_1(&self) -> bool {
-        self.is_finalised() || self.releases.previous > GroupVersion::V1
+    pub(crate) fn awaits_migration(&self) -> bool {
+        !self.is_finalised() && self.releases.founded_on.needs_migration()
     }
 
-    /// Whether the previous release would refuse its disk.
+    /// Whether the release that founded the group, or else the previous one, would refuse its disk.
     pub fn is_marked_as_upgraded(&self, id: ServerId) -> bool {
         let disk = self.machines[&id].disk.state();
         let names = disk.image.tree.list("").unwrap_or_default();
         let marked = |name: &str| MARKS.version_of(name.split_once('.')?.0);
-        (names.iter()).any(|(name, _)| marked(name) > Some(self.releases.previous))
+        (names.iter()).any(|(name, _)| marked(name) > Some(self.releases.founded_on.min(PREVIOUS)))
     }
 
     /// Returns whether the binary that is installed can start.

@@ -84,7 +84,7 @@ fn an_idle_servers_second_keeps_to_its_budgets() {
 
 #[test]
 fn so_does_one_before_an_upgrade_is_finalised() {
-    check_idle_second(GroupVersion::V1, [86.4, 89.3, 1.15]);
+    check_idle_second(GroupVersion::V3, [59.4, 55.3, 1.3]);
 }
 
 #[test]

@@ -322,13 +322,12 @@ fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {
 }
 
 #[test]
-fn silent_sessions_make_a_shard_flush_half_as_often_only_while_each_flush_must_save_them() {
-    let flushes = |founded_on, vehicles| {
+fn silent_sessions_do_not_make_a_shard_flush_less_often() {
+    let flushes = |vehicles| {
         let mut world = World::new(
             1,
             Shape {
                 flush_bytes: 4 << 10,
-                founded_on,
                 ..Shape::calm(5, 1, vehicles)
             },
         );
@@ -344,14 +343,9 @@ fn silent_sessions_make_a_shard_flush_half_as_often_only_while_each_flush_must_s
         world.audit();
         world.flushes_of(0) - before
     };
-    let [few, many] = [5, 300].map(|it| flushes(directory::GroupVersion::V2, it));
+    let [few, many] = [5, 300].map(flushes);
     assert!(
         few.abs_diff(many) * 10 <= few,
-        "{few} flushes, against {many}"
-    );
-    let [few, many] = [5, 300].map(|it| flushes(directory::GroupVersion::V1, it));
-    assert!(
-        (few * 4..=few * 6).contains(&(many * 10)),
         "{few} flushes, against {many}"
     );
 }

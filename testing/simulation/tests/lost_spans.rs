@@ -191,12 +191,12 @@ fn with_every_clock_slow_a_read_of_the_lost_dates_is_flagged_even_once_alarms_ar
     );
 }
 
-/// Bug 455. Until the upgrade is finalised, a child cannot be handed its parent's spans.
+/// Bug 455.
 #[test]
 fn a_span_that_an_unsafe_recovery_lost_outlives_splits_before_the_upgrade() {
     let shape = Shape {
         periods_ms: &[300],
-        founded_on: GroupVersion::V1,
+        founded_on: GroupVersion::V3,
         ..Shape::calm(5, 1, 4)
     };
     let mut world = World::new(3, shape);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{GroupVersion, ServerId};
+use directory::ServerId;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -109,20 +109,4 @@ fn one_that_returns_after_two_others_have_died_waits_for_them_until_they_are_rem
 
     (dead.iter()).for_each(|&id| world.inflict(Fault::Remove(id)));
     expect_acks(&mut world, 15 * SECOND);
-}
-
-#[test]
-fn until_an_upgrade_is_finalised_they_wait_for_the_absent_server() {
-    let shape = Shape {
-        founded_on: GroupVersion::V1,
-        ..Shape::calm(5, 1, VEHICLES)
-    };
-    let mut world = World::new(0, shape);
-    world.run_until_whole(MINUTE);
-    world.inflict(Fault::Terminate(ServerId(5)));
-    world.run_for(10 * SECOND);
-    cut_power(&mut world, &[1, 2], OnDisk::Kept);
-    world.run_for(20 * SECOND);
-    assert!((1..5).all(|id| world.logs_led_by(ServerId(id)) == 0));
-    end_maintenance(&mut world, 5);
 }

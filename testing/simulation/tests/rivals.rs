@@ -42,7 +42,7 @@ fn assert_stops_while_noted(world: &mut World, notice: Duration) {
 
 #[test]
 fn a_group_that_wakes_after_its_restore_acknowledges_nothing_even_before_it_is_finalised() {
-    for founded_on in [GroupVersion::CURRENT, GroupVersion::V1] {
+    for founded_on in [GroupVersion::CURRENT, GroupVersion::V3] {
         let shape = Shape {
             founded_on,
             ..Shape::calm(5, 1, VEHICLES)

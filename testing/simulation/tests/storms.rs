@@ -26,7 +26,7 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
     assert!(tally.commands > 0, "no command was done: {tally:?}");
     assert!(tally.purges > 0, "nothing was erased: {tally:?}");
     assert!(
-        tally.rollbacks > 0 && tally.finalisations > 0,
+        tally.rollbacks > 0 && tally.finalisations > 0 && tally.migrations > 0,
         "no upgrade was tried: {tally:?}"
     );
     assert!(tally.splits > 0, "no shard split: {tally:?}");

@@ -131,7 +131,7 @@ fn shards_follow_their_vehicles_in_ten_windows_although_the_control_groups_leade
 }
 
 #[test]
-fn an_upgraded_group_moves_nothing_until_it_is_finalised_and_then_survives_three_neighbours() {
+fn a_migrated_group_moves_nothing_until_it_is_finalised_and_then_survives_three_neighbours() {
     let shape = Shape {
         founded_on: GroupVersion::V1,
         periods_ms: &[500],
@@ -139,11 +139,6 @@ fn an_upgraded_group_moves_nothing_until_it_is_finalised_and_then_survives_three
     };
     let mut world = World::new(2, shape);
     world.is_reporting = true;
-    for id in world.servers() {
-        world.run_until_whole(MINUTE);
-        world.inflict(Fault::Install(id, GroupVersion::CURRENT));
-        world.inflict(Fault::Restart(id, OnDisk::Kept));
-    }
     world.run_for(15 * SECOND);
     assert_eq!(world.changes_of_place(), (7, 0));
 

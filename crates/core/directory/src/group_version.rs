@@ -52,6 +52,14 @@ impl GroupVersion {
     /// A new group starts on it. One that an earlier release made stays on its own until its upgrade is finalised.
     pub const CURRENT: Self = Self::V4;
 
+    /// The earliest on which a group runs. The servers of an earlier one wait until it is finalised.
+    pub const EARLIEST_LIVE: Self = Self::V3;
+
+    /// Whether a group on this version must be finalised before it can run.
+    pub fn needs_migration(self) -> bool {
+        self < Self::EARLIEST_LIVE
+    }
+
     /// The latest that a server can run, by the release that its status names.
     pub fn latest_known_to(release: &str) -> Self {
         match release {

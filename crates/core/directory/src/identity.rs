@@ -87,7 +87,7 @@ impl fmt::Display for Identity {
     }
 }
 
-/// The previous release refuses a certificate for a role that it does not know, and could not read a record of one.
+/// Release 0.1.0 refuses a certificate for a role that it does not know, and could not read a record of one.
 impl Serialize for Identity {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {

@@ -47,13 +47,6 @@ impl Leftover {
             && !listed.contains(url)
     }
 
-    pub fn declarable_from(&self) -> GroupVersion {
-        match self {
-            Self::EarlierDisks(()) => GroupVersion::V3,
-            _ => GroupVersion::V2,
-        }
-    }
-
     pub fn describe(&self, mut members: impl Iterator<Item = ServerId>) -> String {
         match self {
             Self::Server(id) if members.any(|it| it == *id) => {
@@ -134,14 +127,12 @@ impl Directory {
 
     /// Whether a store that a backup lists as left is yet to be added.
     pub fn lacks_left_store(&self, url: &str) -> bool {
-        self.group_version() >= GroupVersion::V3
-            && Leftover::may_recall(&self.leftover_record.left_stores, url)
+        Leftover::may_recall(&self.leftover_record.left_stores, url)
     }
 
     /// `disk` tells one data directory from another, and is 0 if it is unknown.
     pub fn note_disk(&mut self, server: ServerId, disk: u32) {
         if disk != 0
-            && self.group_version() >= GroupVersion::V3
             && self.layout.has_server(server)
             && (self.leftover_record.disks.insert(server, disk)).is_some_and(|last| last != disk)
         {
@@ -151,7 +142,7 @@ impl Directory {
 
     /// Nothing can be declared in advance.
     pub fn declare_wiped(&mut self, leftover: &Leftover) {
-        if self.group_version() < leftover.declarable_from() || !self.has_leftover(leftover) {
+        if !self.has_leftover(leftover) {
             return;
         }
         let record = &mut self.leftover_record;
@@ -171,11 +162,9 @@ impl Directory {
 
     /// A store that this leaves stays a leftover even if the group returns to it, since it has missed some purges.
     pub fn set_archive(&mut self, next: Option<Archive>) {
-        if self.group_version() >= GroupVersion::V2 {
-            for (region, url) in self.archive.iter().flat_map(Archive::stores) {
-                if next.as_ref().and_then(|it| it.url_in(&region)) != Some(url) {
-                    self.leftover_record.left_stores.insert(url.clone());
-                }
+        for (region, url) in self.archive.iter().flat_map(Archive::stores) {
+            if next.as_ref().and_then(|it| it.url_in(&region)) != Some(url) {
+                self.leftover_record.left_stores.insert(url.clone());
             }
         }
         self.archive = next;

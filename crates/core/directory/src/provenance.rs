@@ -1,7 +1,5 @@
-//! What release 0.1.0 judged disks by, in a restore in place.
-//!
-//! Nothing here judges by eras any more. But that release may take a disk back until the upgrade is finalised, so the
-//! record is kept up.
+//! What a disk records of its past. Release 0.1.0 judged disks by their eras, in a restore in place. Now those only
+//! tell `unsafe-recover` which disks have been used.
 
 use serde::{Deserialize, Serialize};
 

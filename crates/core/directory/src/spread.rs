@@ -21,7 +21,7 @@ pub enum Spread {
     // It sends a quarter fewer bytes between sites. Off by default, since losing the home and one more site then stops
     // a log. Turn it on where those bytes are dear. See journal/zones.md.
     Paired,
-    /// The five nearest sites. A group keeps to this until its upgrade from release 0.1.0 is finalised.
+    /// The five nearest sites.
     // It spares an upgraded group all moves. Off by default, since three lost neighbours then stop vehicles whose own
     // site is up. Turn it on to put those moves off. See journal/zones.md.
     Nearest,

@@ -117,7 +117,7 @@ pub fn restored(is_open: bool, is_rehearsal: bool) -> (Directory, Vec<SeriesSecr
 /// The same group, had the previous release founded it.
 pub fn of_the_previous_release() -> Directory {
     Directory {
-        format: Directory::FORMATS.of(directory::GroupVersion::V1),
+        format: Directory::FORMATS.of(directory::GroupVersion::V3),
         ..founding()
     }
 }

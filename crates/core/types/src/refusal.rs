@@ -222,6 +222,12 @@ pub enum Refusal {
         #[serde(with = "crate::feed::as_text")]
         resume: Option<Box<Cursor>>,
     },
+    /// The server that was called is on a group version that this release only reads. A peer may soon tell it of a later one.
+    #[error(
+        "this group's disks are from release 0.1.0 or 0.2.0, so it does nothing until its upgrade is finalised; stop every \
+         old server, start this release on each, and run `wrenfield upgrade --finalise`"
+    )]
+    NotMigrated,
 }
 
 /// Why the store is not known to have a change.
@@ -263,6 +269,7 @@ impl Refusal {
             self,
             Self::Unavailable(_)
                 | Self::NotCurrent
+                | Self::NotMigrated
                 | Self::ArchiveUnavailable
                 | Self::NotBackedUp(_)
                 | Self::Overloaded { .. }

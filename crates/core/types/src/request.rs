@@ -61,7 +61,7 @@ pub enum Request {
         /// One that allows those stores, if the present one does not.
         mandate: Option<Box<Signed<directory::Mandate>>>,
         /// The removed servers that it takes back. A server refuses it if it would undo any other removal, or was planned
-        /// before an unsafe recovery. `None`, which is for group version 1, checks neither.
+        /// before an unsafe recovery. `None` checks neither.
         reinstated: Option<BTreeSet<ServerId>>,
         /// Every server that its survey heard of. A server refuses it if another is in service. `None` checks nothing.
         surveyed: Option<BTreeSet<ServerId>>,

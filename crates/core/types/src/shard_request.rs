@@ -1,4 +1,4 @@
-//! Requests that the API has already divided among shards. They all need group version 2.
+//! Requests that the API has already divided among shards.
 //!
 //! A shard that no longer has one of the sessions says so, and its caller tries again once the directory shows the split.
 

@@ -37,6 +37,8 @@ pub enum Health {
     SlowDisk,
     /// Likewise, because it is starved of CPU.
     SlowCpu,
+    /// Its disk or its founding file is of group version 1 or 2, and it has yet to hear that the upgrade is finalised.
+    NotFinalised,
 }
 
 /// What makes a server slow.

@@ -354,7 +354,6 @@ impl<'p> Service<'p> {
                 Members::new(&directory.layout, &directory.signed.credentials),
                 now,
             );
-            self.mesh.set_version(directory.group_version());
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {

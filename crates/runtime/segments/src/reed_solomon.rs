@@ -66,7 +66,7 @@ mod tests {
 
     use super::*;
 
-    /// The previous release wrote its parity with the library's own encoder.
+    /// Release 0.1.0 wrote its parity with the library's own encoder.
     #[test]
     fn any_three_pieces_in_any_order_give_each_piece_as_the_library_does() {
         let mut rng = StdRng::seed_from_u64(0);

@@ -100,12 +100,9 @@ impl Jobs {
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::FindTraces { shard, log } => archive::find_traces(shared, shard, log),
-            Job::LeaveFootprint {
-                shard,
-                name,
-                log,
-                is_written,
-            } => archive::leave_footprint(shared, shard, name, log, is_written),
+            Job::LeaveFootprint { shard, name, log } => {
+                archive::leave_footprint(shared, shard, name, log)
+            }
             Job::ReadEndings { shard } => archive::read_endings(shared, shard),
             Job::ReadBackup { shard } => archive::read_backup(shared, shard),
             Job::UseStoreKey(key) => shared.set_store_key(key),
@@ -255,11 +252,9 @@ fn carry_out(
             let pace = flush::pace(u64::MAX, &shared.io_pacer, priority);
             // A disk that is behind then writes one for a whole run, and the rest find their work done.
             let later = superseding().filter(|later| later.at.index > checkpoint.at.index);
-            shared.open_replica(log)?.save_checkpoint(
-                later.unwrap_or_else(|| checkpoint.clone()),
-                shared.data_dir.version(),
-                pace,
-            )?;
+            shared
+                .open_replica(log)?
+                .save_checkpoint(later.unwrap_or_else(|| checkpoint.clone()), pace)?;
             Some(Done::Checkpointed { log, checkpoint })
         }
         Job::Fetch { log, from, after } => Some(Done::Fetched {

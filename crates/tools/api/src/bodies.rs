@@ -393,7 +393,7 @@ pub struct Recover {
     /// One that allows those stores, if the present one does not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mandate: Option<directory::Signed<directory::Mandate>>,
-    /// The only removals that it may undo. It is left out on group version 1.
+    /// The only removals that it may undo.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reinstated: Option<BTreeSet<ServerId>>,
     /// Every server that its survey heard of, so that it drops none that was added since. It needs group version 4.

@@ -1,6 +1,6 @@
 //! A credential's limits, as its certificate carries them.
 //!
-//! Such a certificate is for `NAME.ROLE.limited.wrenfield`. The previous release knows no role `limited`, so it refuses
+//! Such a certificate is for `NAME.ROLE.limited.wrenfield`. Release 0.1.0 knows no role `limited`, so it refuses
 //! the certificate and never takes it for one without limits. The limits themselves are URIs among its other names.
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -204,7 +204,7 @@ mod tests {
             Scope::read(&name, &[limits, vehicles]),
             Some((reader, scope))
         );
-        // This is how the previous release reads it.
+        // This is how release 0.1.0 reads it.
         assert_eq!(Identity::from_dns_name(&name), None);
         for uris in [
             &[][..],

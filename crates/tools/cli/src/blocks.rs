@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use api::{PublicDirectory, Refusal, Registration};
-use directory::GroupVersion;
 use wire::{Prefix, SessionId};
 
 use crate::{group::Group, text};
@@ -16,7 +15,7 @@ pub fn is_listed(directory: &PublicDirectory, vehicle: &Registration) -> bool {
 }
 
 /// Asks their shards, since the directory does not list a session that was blocked by its id, or a name that it had no
-/// room for or that a recovery took off. No shard can be asked until the upgrade is finalised.
+/// room for or that a recovery took off.
 pub fn at_shards(
     group: &mut Group,
     seen: &PublicDirectory,
@@ -25,9 +24,6 @@ pub fn at_shards(
     let mut blocked = BTreeSet::new();
     let has_a_shard = |it: &&Registration| seen.layout.shard_of(it.session).is_some();
     let mut vehicles = Vec::from_iter(vehicles.iter().filter(has_a_shard));
-    if seen.group_version < GroupVersion::V3 {
-        return Ok(blocked);
-    }
     // In this order a call concerns one shard, or very few.
     vehicles.sort_unstable_by_key(|it| it.session);
     for some in vehicles.chunks(Registration::MAX_IN_A_CALL) {
@@ -38,10 +34,6 @@ pub fn at_shards(
                     if some.iter().any(|it| found.contains(&it.session)) =>
                 {
                     Ok(Err(found))
-                }
-                // This server has yet to hear of it.
-                Err(api::Error::Refused(Refusal::NotFinalised)) => {
-                    Err(api::Error::Refused(Refusal::NotCurrent))
                 }
                 answer => answer.map(Ok),
             })?;

@@ -17,7 +17,7 @@ pub fn delete_those_awaited(leader: &Client, shard: ShardId, url: &str) -> anyho
         token: 0,
         step: ProbeStep::Awaited { shard },
     };
-    // It is asked again in a moment. A server of the previous release awaits none.
+    // It is asked again in a moment.
     let awaited = leader.probe_archive(&probe).unwrap_or_default().awaited;
     let Some((folder, _)) = awaited.first().and_then(|it| it.rsplit_once('/')) else {
         return Ok(());

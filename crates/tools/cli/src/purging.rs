@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::ensure;
 use api::{Client, GroupStatus, Progress, PublicDirectory, WipedLog};
-use directory::{GroupVersion, Leftover, LogId, Placement, ServerId};
+use directory::{Leftover, LogId, Placement, ServerId};
 use wire::SessionId;
 
 use crate::{earlier_versions::delete_those_awaited, group::Group};
@@ -94,10 +94,7 @@ pub fn destroy(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
     };
     let leftovers = reach.leftovers(group)?;
     let members = answers.iter().map(|(id, it)| about_member(*id, it));
-    let mut places = Vec::from_iter(members.chain(leftovers.iter().map(|it| reach.about(it))));
-    if (leftovers.iter()).any(|it| reach.directory.group_version < it.declarable_from()) {
-        places.push("`declare-wiped` needs the group's upgrade to be finalised first: see `wrenfield upgrade`".into());
-    }
+    let places = Vec::from_iter(members.chain(leftovers.iter().map(|it| reach.about(it))));
     ensure!(
         places.is_empty(),
         "the reports are erased and their shards are purged, but their bytes may still be in these places. See to each, \
@@ -116,16 +113,7 @@ struct Reach {
 impl Reach {
     fn of(group: &mut Group, session: SessionId) -> anyhow::Result<Self> {
         let mut directory = group.latest_directory()?;
-        // A server of the previous release lists none.
-        if directory.group_version < GroupVersion::V2 {
-            let removed = directory.layout.removed.iter().copied();
-            (directory.leftovers).extend(
-                removed
-                    .map(Leftover::Server)
-                    .chain([Leftover::EarlierStores]),
-            );
-        }
-        if directory.has_earlier_disks || directory.group_version < GroupVersion::V3 {
+        if directory.has_earlier_disks {
             directory.leftovers.insert(Leftover::EarlierDisks(()));
         }
         Ok(Self { directory, session })

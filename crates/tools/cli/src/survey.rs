@@ -62,6 +62,16 @@ pub fn await_the_unheard<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> a
 /// Fails unless the group is under the folder's root. Otherwise `group` is kept from the servers that have been
 /// removed, and `authority` learns the present handshake key.
 pub fn agree(survey: &Survey, authority: &mut Authority, group: &mut Group) -> anyhow::Result<()> {
+    crate::group::check_is_migrated(survey.latest())?;
+    agree_on_any_version(survey, authority, group)
+}
+
+/// Likewise, for the command that migrates a group.
+pub fn agree_on_any_version(
+    survey: &Survey,
+    authority: &mut Authority,
+    group: &mut Group,
+) -> anyhow::Result<()> {
     authority.check_root(survey.seen().iter().map(|it| &it.signed))?;
     for directory in survey.seen() {
         authority.consider_handshake_key(&directory.handshake_key);

@@ -62,13 +62,11 @@ impl Unconfirmed {
     /// For a name that has just been blocked, whatever the shards said before they knew of that.
     pub fn add_blocked(&mut self, group: &mut Group, name: &str) -> anyhow::Result<()> {
         let seen = group.latest_directory()?;
-        if seen.group_version >= directory::GroupVersion::V2 {
-            let roots = seen.layout.roots();
-            self.sessions = roots
-                .map(|it| SessionId::of_name(it.prefix(), name))
-                .collect();
-            self.are_blocked = true;
-        }
+        let roots = seen.layout.roots();
+        self.sessions = roots
+            .map(|it| SessionId::of_name(it.prefix(), name))
+            .collect();
+        self.are_blocked = true;
         Ok(())
     }
 

@@ -54,7 +54,7 @@ impl VehicleStatus {
             false => group.ask(Client::status).map(|it| (it.layout, it.date))?,
         };
         let commands = group.ask(|server| match server.mailbox(session) {
-            // The group's upgrade is not finalised, or these credentials are limited.
+            // These credentials are limited.
             Err(error) if !error.is_transient() => Ok(Vec::new()),
             answer => Ok(answer?.commands),
         })?;

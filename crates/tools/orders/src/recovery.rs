@@ -263,7 +263,6 @@ impl Plan<'_> {
         for directory in roll.seen.iter().filter(|_| !wishes.unblock_names) {
             blocked_names.merge(&directory.blocked_names);
         }
-        let is_finalised = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V2);
         let is_checked = belief::most(&roll.seen, |it| it.group_version >= GroupVersion::V4);
         let body = api::Recover {
             secret,
@@ -272,7 +271,7 @@ impl Plan<'_> {
             blocked_names,
             archive: archive.filter(|_| keeps_archive),
             mandate: None,
-            reinstated: is_finalised.then(|| wishes.reinstated()),
+            reinstated: Some(wishes.reinstated()),
             surveyed: self.surveyed().filter(|_| is_checked),
         };
         Order {

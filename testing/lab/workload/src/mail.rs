@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{
-    Action, Error, Workload,
+    Error, Workload,
     keys::{Amount, Keys},
 };
 
@@ -18,20 +18,13 @@ pub struct Mail {
     pub vehicles: u32,
     /// Each goes to the next vehicle in turn.
     pub commands: u32,
-    /// When the first is due: at once, or when an upgrade is finalised.
-    pub from: Duration,
     /// From one command to the next.
     pub gap: Duration,
 }
 
 impl Mail {
     pub(crate) fn parse(keys: &mut Keys, workload: &Workload) -> Result<Self, Error> {
-        let finalise = workload
-            .events
-            .iter()
-            .find(|it| it.action == Action::Finalise);
-        let from = finalise.map_or(Duration::ZERO, |it| it.at);
-        let duration = workload.duration.saturating_sub(from);
+        let duration = workload.duration;
         let (vehicles, Amount(per_s)) = (keys.required("vehicles")?, keys.required("per_s")?);
         let commands = (per_s * duration.as_secs_f64()) as u32;
         keys.ensure(
@@ -45,7 +38,6 @@ impl Mail {
         Ok(Self {
             vehicles,
             commands,
-            from,
             gap: duration / commands,
         })
     }

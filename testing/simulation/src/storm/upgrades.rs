@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use directory::{GroupVersion, ServerId};
-use rand::Rng;
+use rand::{Rng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 
 use super::{Spell, WHOLE_WITHIN};
-use crate::{Fault, OnDisk, World};
+use crate::{Fault, OnDisk, World, releases::PREVIOUS};
 
 /// From when the group is whole.
 const MARKED_WITHIN: Duration = Duration::from_secs(10);
@@ -28,7 +29,7 @@ impl Spell<'_> {
         }
         let (release, count) = match self.rng.random_bool(0.75) {
             true => (GroupVersion::CURRENT, self.rng.random_range(1..4)),
-            false => (self.world.releases.previous, 1),
+            false => (PREVIOUS, 1),
         };
         let mut others = self.some_up(99..100);
         let installed = &self.world.releases.installed_previous;
@@ -52,8 +53,7 @@ impl Spell<'_> {
             _ => return,
         };
         self.world.inflict(Fault::Kill(id));
-        self.world
-            .inflict(Fault::Install(id, self.world.releases.previous));
+        self.world.inflict(Fault::Install(id, PREVIOUS));
         self.world.inflict(Fault::Restart(id, on));
         self.world
             .inflict(Fault::Install(id, GroupVersion::CURRENT));
@@ -61,6 +61,29 @@ impl Spell<'_> {
         self.down_until.insert(id, self.world.now() + noticed);
         self.later(noticed, Fault::Restart(id, OnDisk::Kept));
     }
+}
+
+/// Takes a group from version 1 or 2, while its servers lose power before the finalisation and as it spreads.
+pub(super) fn migrate(world: &mut World, rng: &mut ChaCha8Rng) {
+    let mut cut_some_power = |world: &mut World| {
+        for _ in 0..rng.random_range(0..6) {
+            world.run_for(Duration::from_millis(rng.random_range(0..150)));
+            if !world.is_being_migrated() {
+                return;
+            }
+            let id = *world.servers().choose(rng).expect("there are some");
+            world.inflict(Fault::CutPower(id));
+            world.inflict(Fault::Restart(id, OnDisk::Kept));
+        }
+    };
+    cut_some_power(world);
+    world.run_for(Duration::from_secs(5));
+    world.assert_that_it_awaits_migration();
+    assert!(
+        world.finalise(),
+        "a group of running servers cannot be finalised"
+    );
+    cut_some_power(world);
 }
 
 /// In a calm group, one server at a time.
@@ -99,7 +122,7 @@ mod tests {
     #[test]
     fn finalising_waits_for_a_server_that_is_opening_its_log() {
         let shape = Shape {
-            founded_on: GroupVersion::V1,
+            founded_on: PREVIOUS,
             ..Shape::calm(5, 1, 4)
         };
         let mut world = World::new(1, shape);

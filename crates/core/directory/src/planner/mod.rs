@@ -35,7 +35,6 @@ pub use self::{
 };
 use crate::{
     Autosplit, DiskSpace, DiskUsage, Layout, LogId, Phase, Placement, REPLICAS, ServerId, SiteId,
-    Spread,
 };
 
 /// A leader judges each report, sends it four times and answers for it. A follower only writes it.
@@ -62,8 +61,6 @@ pub struct Observed {
     pub autosplit: Autosplit,
     /// The directory's latest, from which children take their ids.
     pub series: u16,
-    /// The next plan may be made by release 0.1.0, which would undo any spread but [`Spread::Nearest`].
-    pub may_be_mixed: bool,
     /// Counts plans. In a large group it says which logs are looked at for mere improvements.
     pub turn: usize,
 }
@@ -140,10 +137,7 @@ impl<'a> Planner<'a> {
         {
             takers.entry(member.site).or_default().push(id);
         }
-        let spread = match observed.may_be_mixed {
-            true => Spread::Nearest,
-            false => layout.spread,
-        };
+        let spread = layout.spread;
         let mut log_bytes = BTreeMap::<_, u64>::new();
         for (&log, &bytes) in observed.disks.values().flat_map(|it| &it.replica_bytes) {
             log_bytes

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wrenfield_directory::{
-    Layout, LayoutError, LogId, Observed, PlacementChange, ServerId, Site, SiteId, Spread, Zone,
+    Layout, LayoutError, LogId, PlacementChange, ServerId, Site, SiteId, Spread, Zone,
 };
 
 use crate::{all_present, everyone, found, member, settle, shards_aimed_at, site, sites_of};
@@ -225,19 +225,13 @@ fn the_site_at_the_edge_of_a_zone_does_not_follow_all_the_shards_of_the_next() {
 }
 
 #[test]
-fn nothing_leaves_the_five_nearest_sites_while_the_previous_release_may_plan() {
+fn a_group_that_began_in_the_five_nearest_sites_spreads_out() {
     let mut layout = found_on((1..=60).map(site), 2, Spread::Nearest);
     assert_eq!(
         sites_of(&layout, &layout.shards[&wire::ShardId(29 * 2)].placement),
         [30, 29, 31, 28, 32]
     );
     layout.spread = Spread::default();
-    let before = layout.clone();
-    layout.plan(&Observed {
-        may_be_mixed: true,
-        ..all_present(&layout)
-    });
-    assert_eq!(layout, before);
 
     settle(&mut layout, &[].into());
     assert_eq!(layout.survival(), Default::default());

@@ -3,7 +3,7 @@
 //! The mark has a price, so it is made only where it can gain: for one voter, which none of the other four hears.
 //! Its return is an ordinary mark, made as soon as it answers.
 
-use directory::{GroupVersion, ServerId};
+use directory::ServerId;
 
 use super::Replica;
 use crate::Index;
@@ -15,7 +15,7 @@ use crate::quorum::{self, Claim};
 const AWAY_AFTER_TICKS: u32 = 20;
 
 impl Replica {
-    /// Call it every tick, from group version 2 on. `are_linked` says which servers can exchange messages.
+    /// Call it every tick. `are_linked` says which servers can exchange messages.
     pub fn mark_any_absentee(&mut self, are_linked: impl Fn(ServerId, ServerId) -> bool) {
         let Some(absentee) = self.tick_absence().filter(|_| self.can_propose()) else {
             return;
@@ -32,7 +32,7 @@ impl Replica {
             // Or it would keep the weight that it had.
             self.forget_follower(absentee);
             let mark = Command::MarkRecovered(absentee, AWAY, OnDisk::Same);
-            GroupVersion::V2.scope(|| self.append(mark));
+            self.append(mark);
         }
     }
 

@@ -12,11 +12,6 @@ use crate::message::Body;
 use crate::quorum::MAJORITY;
 
 impl Replica {
-    /// Call it from group version 3 on. Earlier servers cannot read the request.
-    pub fn allow_pledges(&mut self) {
-        self.allows_pledges = true;
-    }
-
     pub(super) fn on_pledge_request(&mut self, from: ServerId, term: u64, through: Index) {
         if term == self.term() && self.raft.leader() == Some(from) {
             let index = through;

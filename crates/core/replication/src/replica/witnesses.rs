@@ -98,8 +98,7 @@ impl Replica {
     fn witnesses(&self) -> impl Iterator<Item = (ServerId, &Follower)> {
         self.full_disks.iter().filter_map(|&server| {
             let follower = self.leadership.as_ref()?.followers.get(&server)?;
-            let may_be_one =
-                self.allows_pledges && !self.is_short() || self.needs_no_pledge(server);
+            let may_be_one = !self.is_short() || self.needs_no_pledge(server);
             (may_be_one && self.applied.membership.has_voter(server)).then_some((server, follower))
         })
     }

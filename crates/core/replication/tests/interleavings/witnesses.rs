@@ -1,19 +1,25 @@
 //! Server 5 has a full disk, so it answers heartbeats and saves nothing.
 
 use directory::ServerId;
+use wrenfield_replication::Message;
 
 use crate::bench::{ALL, Bench, Server};
 use crate::replaced::{commits, reboot};
 
 /// Server 1 leads for a few ticks, and hears `savers` and the witness.
 fn lead(bench: &mut Bench, savers: &[u16]) {
+    lead_and_send(bench, savers, |it| !it.has_entries());
+}
+
+fn lead_and_send(bench: &mut Bench, savers: &[u16], reaches_the_witness: fn(&Message) -> bool) {
     bench.server(1).replica.note_full_disks([ServerId(5)]);
     for _ in 0..4 {
         bench.tick(1, 1);
         let mut mail = bench.intercept(1, 5);
-        mail.retain(|it| !it.has_entries());
+        mail.retain(reaches_the_witness);
         bench.deliver(1, 5, mail);
-        bench.round_trip(1, &[5]);
+        let answers = bench.intercept(5, 1);
+        bench.deliver(5, 1, answers);
         (0..4).for_each(|_| bench.round_trip(1, savers));
     }
 }
@@ -52,9 +58,10 @@ fn nor_is_one_that_the_log_has_marked() {
     expect_no_commit(bench);
 }
 
+/// The witness answers every heartbeat, but no request for a pledge reaches it.
 fn expect_no_commit(mut bench: Bench) {
     bench.propose(1, "early");
-    (0..3).for_each(|_| lead(&mut bench, &[2, 3, 4]));
+    (0..3).for_each(|_| lead_and_send(&mut bench, &[2, 3, 4], Message::is_heartbeat));
     assert!(bench.leads(1));
     assert!(bench.server(1).applied.is_empty());
 }
@@ -95,33 +102,24 @@ fn elects_a_stale_log(bench: &mut Bench, frozen: [Server; 2]) -> bool {
 /// and the frozen machines' logs accept it.
 #[test]
 fn a_witness_whose_process_has_restarted_three_times_loses_no_entry() {
-    for allows_pledges in [false, true] {
-        let mut bench = Bench::founded();
-        if allows_pledges {
-            bench.server(1).replica.allow_pledges();
-        }
-        let frozen = move_2_and_3(&mut bench);
-        bench.resume(5, bench.machine(5));
-        let entries = bench.server(1).log.entries.len();
-        while bench.server(1).log.entries.len() == entries {
-            (0..4).for_each(|_| bench.round_trip(1, &[4, 5]));
-            bench.tick(1, 1);
-        }
-        bench.lose_mail();
-        (0..2).for_each(|_| bench.resume(5, bench.machine(5)));
-
-        let is_acknowledged = commits_beside_the_witness(&mut bench);
-        let is_elected = elects_a_stale_log(&mut bench, frozen);
-        assert_eq!(
-            (is_acknowledged, is_elected),
-            (allows_pledges, !allows_pledges)
-        );
+    let mut bench = Bench::founded();
+    let frozen = move_2_and_3(&mut bench);
+    bench.resume(5, bench.machine(5));
+    let entries = bench.server(1).log.entries.len();
+    while bench.server(1).log.entries.len() == entries {
+        (0..4).for_each(|_| bench.round_trip(1, &[4, 5]));
+        bench.tick(1, 1);
     }
+    bench.lose_mail();
+    (0..2).for_each(|_| bench.resume(5, bench.machine(5)));
+
+    let is_acknowledged = commits_beside_the_witness(&mut bench);
+    let is_elected = elects_a_stale_log(&mut bench, frozen);
+    assert_eq!((is_acknowledged, is_elected), (true, false));
 }
 
 fn pledged() -> (Bench, [Server; 2]) {
     let mut bench = Bench::founded();
-    bench.server(1).replica.allow_pledges();
     let frozen = move_2_and_3(&mut bench);
     assert!(commits_beside_the_witness(&mut bench));
     (bench, frozen)

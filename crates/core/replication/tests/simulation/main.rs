@@ -79,7 +79,11 @@ fn nor_do_they_when_voters_with_full_disks_are_witnesses() {
 fn nor_do_they_when_witnesses_make_pledges() {
     let seen = run_seeds(|seed, trace| {
         let mut world = World::new(seed);
-        (world.trace, world.disks_fill_until, world.allows_pledges) = (trace, secs(40), true);
+        (
+            world.trace,
+            world.disks_fill_until,
+            world.full_disks_take_nothing,
+        ) = (trace, secs(40), true);
         (world.machines_freeze, world.ambushes_returns) = (seed % 4 == 1, seed % 4 == 2);
         run_in(world)
     });

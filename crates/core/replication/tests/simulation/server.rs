@@ -219,9 +219,6 @@ impl World {
         // The operator's command is repeated for ever.
         process.replica.bootstrap(&self.bootstrapped);
         process.replica.note_full_disks(full_disks);
-        if self.allows_pledges {
-            process.replica.allow_pledges();
-        }
         process.replica.tick(now);
         // As if no other voter heard it, so that marks are often mistaken.
         process.replica.mark_any_absentee(|_, _| false);
@@ -253,7 +250,10 @@ impl World {
                 self.checker.saw("witness");
                 continue;
             }
-            if message.has_entries() && self.allows_pledges && self.full_disks().contains(&to) {
+            if message.has_entries()
+                && self.full_disks_take_nothing
+                && self.full_disks().contains(&to)
+            {
                 self.checker.saw("no room for entries");
                 continue;
             }

@@ -46,7 +46,7 @@ pub struct World {
     /// Until then some servers are said to have full disks, and others every few seconds.
     pub disks_fill_until: Duration,
     /// If so, no entry reaches a full disk.
-    pub allows_pledges: bool,
+    pub full_disks_take_nothing: bool,
     pub servers: BTreeMap<ServerId, Server>,
     pub network: Network,
     pub checker: Checker,
@@ -103,7 +103,7 @@ impl World {
             machines_freeze: false,
             ambushes_returns: false,
             disks_fill_until: Duration::ZERO,
-            allows_pledges: false,
+            full_disks_take_nothing: false,
             servers: SERVERS
                 .map(|id| (id, Server::new(INITIAL_VOTERS.contains(&id))))
                 .into(),

@@ -330,10 +330,7 @@ fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
         held,
         directory.layout.control.settled_at,
     ));
-    // In version 1 it must be just what release 0.1.0 works out, or the two would fetch directories for ever.
-    if directory.group_version() > GroupVersion::V1 {
-        bytes.push(directory.group_version().into());
-    }
+    bytes.push(directory.group_version().into());
     bytes.iter().fold(0x811c_9dc5, |hash, &byte| {
         (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
     })
@@ -360,7 +357,7 @@ mod tests {
             gossip.hear(&forged, Vec::new(), true),
             Err(Invalid::Foreign)
         );
-        assert_eq!(gossip.directory().group_version(), GroupVersion::V1);
+        assert_eq!(gossip.directory().group_version(), GroupVersion::V3);
     }
 
     #[test]

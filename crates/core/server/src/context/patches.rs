@@ -26,7 +26,7 @@ const LEVEL: i32 = 3;
 
 #[derive(Default)]
 pub(super) struct Patches {
-    /// Our directories' hashes and bytes, the present one first. Empty while it is small, or the previous release may run.
+    /// Our directories' hashes and bytes, the present one first. Empty while it is small.
     kept: VecDeque<(u64, Bytes)>,
     /// When to let go of all but the first. `None` until the time is known after a change.
     forget_at: Option<Duration>,
@@ -38,8 +38,7 @@ pub(super) struct Patches {
 
 impl Patches {
     pub fn follow(&mut self, directory: &Directory) {
-        let bytes = (directory.group_version() >= GroupVersion::V2).then(|| encode(directory));
-        match bytes.filter(|it| it.len() >= MIN_BYTES) {
+        match Some(encode(directory)).filter(|it| it.len() >= MIN_BYTES) {
             Some(bytes) => self.kept.push_front((xxh3_64(&bytes), bytes)),
             None => self.kept.clear(),
         }
@@ -124,7 +123,7 @@ pub(crate) fn decode(mut encoded: Bytes) -> Option<Directory> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_group::{founding, of_the_previous_release};
+    use crate::test_group::founding;
 
     /// About 300 kB that cannot be compressed, with one more member for each version.
     fn large(version: u16, mut directory: Directory) -> Directory {
@@ -179,12 +178,10 @@ mod tests {
     }
 
     #[test]
-    fn none_is_asked_for_until_an_upgrade_is_finalised_and_old_seeds_are_not_kept() {
+    fn old_seeds_are_not_kept() {
         let mut patches = having_seen(&[1, 2]);
         patches.tick(Duration::ZERO);
         patches.tick(KEPT_FOR);
         assert_eq!(patches.bases(), having_seen(&[2]).bases());
-        patches.follow(&large(3, of_the_previous_release()));
-        assert_eq!(patches.bases(), []);
     }
 }

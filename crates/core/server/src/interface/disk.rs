@@ -167,8 +167,6 @@ pub enum Job {
         shard: ShardId,
         name: u64,
         log: Box<crate::LogOutline>,
-        /// Otherwise it only looks for a restore's note.
-        is_written: bool,
     },
     /// Reads the shard's latest backup. It is answered only if that succeeds.
     ReadEndings {

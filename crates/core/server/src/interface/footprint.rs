@@ -49,8 +49,6 @@ pub enum Footprinted {
     NotOurStore,
     /// The root has noted there that a restored group has taken this one's place, so it wrote nothing.
     Restored,
-    /// It was only to look for that note, and there is none.
-    Unwritten,
 }
 
 impl LogOutline {

@@ -20,7 +20,7 @@ pub(crate) enum RegistrationStep {
         over_revoked: bool,
         /// No registration follows, so other reservations stand, and a session counts as its own namesake.
         is_dry_run: bool,
-        /// One for each session. Until an upgrade is finalised, no name has any id but its first choice.
+        /// One for each session.
         #[serde(default, with = "directory::since_v2::hint")]
         names: Vec<Name>,
     },

@@ -28,7 +28,7 @@ pub(crate) enum Forwarded<'a> {
         /// Its certificate is from a root that is still in service, and not from an enroller.
         by_root: bool,
     },
-    /// A packet in which the vehicle says how far acks have taken it. It is sent only from group version 2 on.
+    /// A packet in which the vehicle says how far acks have taken it.
     Opening {
         id: u64,
         #[serde(borrow)]

@@ -185,17 +185,8 @@ impl Gate {
         self.packets += 1;
     }
 
-    /// Takes out the session's packets, and returns their ids.
-    pub fn evict(&mut self, session: SessionId) -> Vec<u64> {
-        let Some(queue) = self.queues.remove(&session) else {
-            return Vec::new();
-        };
-        self.turns.retain(|it| *it != session);
-        self.packets -= queue.len();
-        queue.into_iter().map(|(.., (id, _))| id).collect()
-    }
-
-    /// The same, for the sessions that have waited so long that a slow commit would be too late for their vehicles.
+    /// Takes out the packets of the sessions that have waited so long that a slow commit would be too late for their
+    /// vehicles, and returns their ids.
     pub fn evict_overdue(&mut self, now: Duration) -> Vec<u64> {
         let is_overdue = |(came, ..): &(Duration, _, _)| now >= *came + 2 * LONGEST_WAIT;
         let overdue = (self.queues).extract_if(.., |_, it| it.front().is_some_and(is_overdue));

@@ -109,11 +109,10 @@ pub(super) fn to_hello(
                 key_step.step,
                 time?,
             )?;
-            if version >= GroupVersion::V4 {
-                grant.features = Features::ALL;
-            } else if version >= GroupVersion::V2 {
-                grant.features = Features::OF_VERSION_2;
-            }
+            grant.features = match version >= GroupVersion::V4 {
+                true => Features::ALL,
+                false => Features::OF_VERSION_2,
+            };
             counters.handshakes += 1;
             Welcome::Granted(grant)
         }

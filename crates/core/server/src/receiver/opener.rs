@@ -44,8 +44,6 @@ pub(super) struct OpenedPacket {
     pub came_at: Duration,
     pub age: Option<wire::Age>,
     pub supports: u16,
-    /// It has a form that only a finalised group may be sent.
-    pub is_of_v2: bool,
     pub is_falling_behind: bool,
     /// Boxed, since few packets have it.
     pub acknowledged: Option<Box<Position>>,
@@ -131,7 +129,7 @@ fn open_packet(
     };
     let (start, reports) = (batch.runs.len(), body.reports.len() as u8);
     let run = Run::append_made(body.made_reports(), &mut batch.runs);
-    let (run_bytes, has_makings) = (run.0.len(), run.has_makings());
+    let run_bytes = run.0.len();
     let to_answer = ToAnswer {
         session,
         generation,
@@ -162,7 +160,6 @@ fn open_packet(
         came_at,
         age,
         supports,
-        is_of_v2: body.is_packed || has_makings,
         is_falling_behind,
         acknowledged,
         mail,

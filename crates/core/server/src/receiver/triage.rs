@@ -165,7 +165,6 @@ mod tests {
             },
             age: Some(age),
             supports: 0,
-            is_of_v2: false,
             is_falling_behind: false,
             acknowledged: None,
             mail: None,

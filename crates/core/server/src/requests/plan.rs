@@ -76,6 +76,7 @@ fn plan_as_listed(
     gossip: &mut Gossip,
     redirects: &Redirects,
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    check_is_migrated(&request, gossip)?;
     check_is_current(&request, gossip)?;
     let layout = &gossip.directory().layout;
     let log_of = |session| redirects.route(session, layout).map(LogId::Shard);
@@ -137,7 +138,7 @@ fn plan_as_listed(
         },
         Request::Register { vehicles, .. } | Request::RegisterOverRevoked(vehicles) => {
             let named = vehicles.iter().map(|it| (it.0, &it.2));
-            check_among(named, gossip.directory().group_version())?;
+            check_among(named)?;
             check_keys(vehicles.iter().map(|it| (it.0, it.1)))?;
             let logs = vehicles
                 .iter()
@@ -147,7 +148,7 @@ fn plan_as_listed(
         }
         Request::CheckNames(vehicles) => {
             let named = vehicles.iter().map(|it| (it.0, &it.1));
-            check_among(named, gossip.directory().group_version())?;
+            check_among(named)?;
             let (sessions, names): (Vec<_>, _) = vehicles.into_iter().unzip();
             let logs = shards_of_namesakes(&sessions, layout);
             let check = RegistrationStep::Check {
@@ -158,9 +159,6 @@ fn plan_as_listed(
             };
             Ok((Call::Register(check), logs))
         }
-        Request::CheckBlocks(_) if gossip.directory().group_version() < GroupVersion::V3 => {
-            Err(Refusal::NotFinalised)
-        }
         Request::CheckBlocks(sessions) => {
             let shards = sessions.iter().filter_map(|it| layout.shard_of(*it));
             let logs = serving(layout, shards);
@@ -168,9 +166,6 @@ fn plan_as_listed(
                 Call::Register(RegistrationStep::CheckBlocks(sessions)),
                 logs,
             ))
-        }
-        Request::AtShard(..) if gossip.directory().group_version() < GroupVersion::V2 => {
-            Err(Refusal::NotFinalised)
         }
         Request::AtShard(shard, request) => match layout.shards.contains_key(&shard) {
             true => Ok((Call::AtShard(request), [LogId::Shard(shard)].into())),
@@ -213,28 +208,13 @@ fn plan_as_listed(
                 renew: Some(key_serial),
             },
         ),
-        Request::Mail(_) if gossip.directory().group_version() < GroupVersion::V2 => {
-            Err(Refusal::NotFinalised)
-        }
         Request::Mail(request) => {
             let logs = super::mail::logs_for(&request, gossip.directory(), log_of)?;
             Ok((Call::Mail(request), logs))
         }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
-        // No shard has an alarm yet, and not every server could read the call.
-        Request::ClearAlarms(_)
-            if gossip.directory().group_version() < directory::GroupVersion::V2 =>
-        {
-            to_open_shards(Call::Ping)
-        }
         Request::ClearAlarms(Some(session)) => to_shard(session, Call::ClearAlarms(Some(session))),
         Request::ClearAlarms(None) => to_open_shards(Call::ClearAlarms(None)),
-        Request::Erase { mail_before, .. }
-            if mail_before.0 > 0
-                && gossip.directory().group_version() < directory::GroupVersion::V3 =>
-        {
-            Err(Refusal::NotFinalised)
-        }
         Request::Erase {
             session,
             below,
@@ -264,17 +244,10 @@ fn plan_as_listed(
                 is_blocked,
             };
             match directory.archive {
-                // Not every server could read the call.
-                _ if directory.group_version() < directory::GroupVersion::V2 => {
-                    Err(Refusal::NotFinalised)
-                }
                 Some(_) => Ok((call, with_history_of(session)?)),
                 // Its leader may know of one.
                 None => to_shard(session, call),
             }
-        }
-        Request::ConfirmCredentials(_) if gossip.directory().group_version() < GroupVersion::V2 => {
-            Err(Refusal::NotFinalised)
         }
         Request::ConfirmCredentials(list) => to_all_history(Call::ConfirmCredentials(list)),
         Request::InitialVoters | Request::Bootstrap { .. } => {
@@ -370,27 +343,20 @@ fn plan_as_listed(
         Request::Finalise(finalisation) => {
             change_by_gossip(gossip, None, |directory| {
                 directory.finalise(&finalisation);
-                // Peers of the previous release could not read the call below.
-                (directory.group_version() > GroupVersion::V1)
-                    .then_some(())
-                    .ok_or(Refusal::NotFinalised)
+                // A copy of one that release 0.2.0 signed is no reason to run.
+                match directory.group_version().needs_migration() {
+                    true => Err(Refusal::NotMigrated),
+                    false => Ok(()),
+                }
             })?;
             to_control(Change::Finalise(finalisation.value.version))
         }
-        Request::SetPlacement(_)
-        | Request::Add {
-            site: Some(directory::Site { zone: Some(_), .. }),
-            ..
-        } if gossip.directory().group_version() < GroupVersion::V2 => Err(Refusal::NotFinalised),
         Request::SetPlacement(change) => to_control(Change::Placement(change)),
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::BlockName { within_prefix } => to_control(Change::BlockName(within_prefix)),
         Request::AddRoot { site } => to_control(Change::AddRoot(site, None)),
         Request::ReturnPrefix { site, prefix } => to_control(Change::AddRoot(site, Some(prefix))),
         Request::ClaimPrefix(claim) => to_control(Change::ClaimPrefix(claim)),
-        Request::SetMandate(_) if gossip.directory().group_version() < GroupVersion::V2 => {
-            Err(Refusal::NotFinalised)
-        }
         Request::SetMandate(mandate) => to_control(Change::Mandate(mandate)),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetArchive { wanted, if_epoch } => to_control(Change::Archive {
@@ -400,9 +366,6 @@ fn plan_as_listed(
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
         Request::Reserve(request) => to_control(Change::Reserve(request)),
-        Request::DeclareWiped(it) if gossip.directory().group_version() < it.declarable_from() => {
-            Err(Refusal::NotFinalised)
-        }
         Request::DeclareWiped(leftover) => to_control(Change::DeclareWiped(leftover)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Split { shard } => to_control(Change::Split(shard)),
@@ -467,6 +430,15 @@ pub(super) fn heirs(
     }
 }
 
+/// An operator may need new credentials in order to finalise.
+fn check_is_migrated(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
+    match request {
+        Request::Status | Request::Finalise(_) | Request::Credentials(_) => Ok(()),
+        _ if gossip.directory().group_version().needs_migration() => Err(Refusal::NotMigrated),
+        _ => Ok(()),
+    }
+}
+
 /// A caller's credentials mean nothing until this server knows who has been revoked.
 fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
     let is_current = match request {
@@ -475,6 +447,7 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         | Request::Recover { .. }
         | Request::UnsafeRecovery { .. }
         | Request::Credentials(_)
+        | Request::Finalise(_)
         | Request::Status => true,
         Request::Query(_) => gossip.may_serve_data(),
         _ => gossip.may_take_commands(),
@@ -484,8 +457,7 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
 
 /// An order is planned from a survey, which may be as old as its operator was slow to answer.
 fn check_follows(surveyed: &UnsafeRecoveries, ours: &Directory) -> Result<(), Refusal> {
-    let follows =
-        ours.group_version() < GroupVersion::V2 || surveyed.include(&ours.layout.unsafe_recoveries);
+    let follows = surveyed.include(&ours.layout.unsafe_recoveries);
     follows.then_some(()).ok_or(Refusal::RecoveredMeanwhile)
 }
 

@@ -14,7 +14,7 @@ use std::{
     mem,
 };
 
-use directory::{GroupVersion, Layout, LogId};
+use directory::{Layout, LogId};
 use wire::{Prefix, SessionId, ShardId};
 
 use super::{serving::serving, trail::Step};
@@ -117,10 +117,9 @@ impl Registration {
     }
 }
 
-/// Refuses one call's vehicles if any two are namesakes, or if a server of the previous release could not keep one's name.
+/// Refuses one call's vehicles if any two are namesakes.
 pub(super) fn check_among<'a>(
     vehicles: impl Iterator<Item = (SessionId, &'a Name)>,
-    version: GroupVersion,
 ) -> Result<(), Refusal> {
     let (mut by_hash, mut by_name) = (BTreeMap::new(), BTreeMap::new());
     for (wanted, name) in vehicles {
@@ -131,8 +130,6 @@ pub(super) fn check_among<'a>(
         ];
         if let Some(holder) = holders.into_iter().flatten().find(|it| *it != wanted) {
             return Err(Refusal::NameTaken { wanted, holder });
-        } else if version < GroupVersion::V2 && wanted.choice_for(name.as_str()) > Some(0) {
-            return Err(Refusal::NotFinalised);
         }
     }
     Ok(())

@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{GroupVersion, LogId, ServerId};
+use directory::{LogId, ServerId};
 use types::{BULK_LAG, Credit};
 
 use super::{frame::FORMATS, uplink::Uplink};
@@ -34,7 +34,7 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 const ROUNDS_A_PAGE: usize = 8;
 /// The shortest that they get. It is also the unit of a flow's credit.
 const STEP_BYTES: usize = 16 << 10;
-/// For a path that is not known yet, and for every path while pages must go whole.
+/// For a path that is not known yet.
 const FIRST_PAGE_BYTES: usize = 256 << 10;
 /// An answer up to this long is small. Someone is waiting for it, and by itself it holds nothing up.
 /// It is also a new flow's credit. With more, the flow would take its own first burst for distance.
@@ -73,8 +73,6 @@ enum Size {
 
 pub(crate) struct Pages {
     me: ServerId,
-    /// Whether every peer can read parts, as of the last turn.
-    may_split: bool,
     flows: BTreeMap<(ServerId, Size), Flow>,
     /// What is left of [`SMALL_BURST_BYTES`], and when that last grew.
     allowance: (usize, Duration),
@@ -132,7 +130,6 @@ impl Pages {
     pub fn new(me: ServerId, first_serial: u64) -> Self {
         Self {
             me,
-            may_split: false,
             flows: BTreeMap::new(),
             allowance: (SMALL_BURST_BYTES, Duration::ZERO),
             uplink: Uplink::default(),
@@ -216,11 +213,10 @@ impl Pages {
         let share = self.uplink.limit() / (self.active.len() + 1);
         match flow.map_or(FIRST_PAGE_BYTES, |it| fitting(it.credit.limit())) {
             _ if to == self.me => MAX_PAGE_BYTES,
-            bytes if self.may_split && flow.is_none_or(|it| it.is_far) => {
+            bytes if flow.is_none_or(|it| it.is_far) => {
                 bytes.min(fitting(share)).min(MAX_PAGE_BYTES)
             }
-            bytes if self.may_split => bytes.min(MAX_PAGE_BYTES),
-            bytes => bytes.min(FIRST_PAGE_BYTES),
+            bytes => bytes.min(MAX_PAGE_BYTES),
         }
     }
 
@@ -232,7 +228,6 @@ impl Pages {
         mut send: impl FnMut(ServerId, Message),
     ) {
         let now = cx.now;
-        self.may_split = cx.directory().group_version() >= GroupVersion::V2;
         let (left, since) = self.allowance;
         let earned = (SMALL_BYTES_PER_S as f64 * now.saturating_sub(since).as_secs_f64()) as usize;
         if earned > 0 {
@@ -255,7 +250,7 @@ impl Pages {
             let may_begin =
                 size == Size::Large && flow.is_far && !flow.is_under_way() && begun < BEGUN_AT_ONCE;
             let on_uplink = match flow.is_far {
-                true => (self.uplink.left(now)).max(usize::from(may_begin && self.may_split)),
+                true => (self.uplink.left(now)).max(usize::from(may_begin)),
                 false => usize::MAX,
             };
             let sent = self.send_for(&mut flow, on_uplink, cx, &mut |message| send(to, message));
@@ -314,9 +309,7 @@ impl Pages {
             } else if let Some(page) = flow.waiting.pop_front() {
                 self.waiting_bytes -= page.bytes;
                 let call = call_of(&page.message);
-                if self.may_split
-                    && (room + SMALL_BYTES..MAX_BYTES_IN_PARTS / 2).contains(&page.bytes)
-                {
+                if (room + SMALL_BYTES..MAX_BYTES_IN_PARTS / 2).contains(&page.bytes) {
                     if page.since.is_none() {
                         in_place_of(&page.message, StandIn::Notice).map(&mut *send);
                     }
@@ -341,9 +334,7 @@ impl Pages {
         }
         for page in (flow.waiting.iter_mut().rev()).take_while(|it| it.since.is_none()) {
             page.since = Some(now);
-            if self.may_split || call_of(&page.message).is_some() {
-                in_place_of(&page.message, StandIn::Notice).map(&mut *send);
-            }
+            in_place_of(&page.message, StandIn::Notice).map(&mut *send);
         }
         // A receipt covers all that went before it, so one that was lost is made good by asking for another.
         let last_asked = flow.unreceipted.back().map(|it| it.at);

@@ -116,7 +116,7 @@ impl Server {
             || self.past.is_ahead_of(&self.followed)
     }
 
-    pub(super) fn on_other_historys_frame(
+    pub(super) fn exchange_only_directories(
         &mut self,
         from: ServerId,
         frame: Frame,
@@ -172,7 +172,7 @@ impl Server {
         }
     }
 
-    /// It tells `unsafe-recover` which disks are copies. The rest is for the commands of release 0.1.0.
+    /// It tells `unsafe-recover` which disks are copies. The command line of release 0.3.0 expects the other fields.
     pub fn disk_past(&self) -> DiskPast {
         let ms_since = |at| self.cx.now.saturating_sub(at).as_millis() as u64;
         DiskPast {

@@ -12,6 +12,7 @@ mod disk;
 mod forgeries;
 mod histories;
 mod messages;
+mod migration;
 mod ready_set;
 mod replicas;
 mod stalls;
@@ -87,6 +88,7 @@ pub struct Server {
     can_use_archive: bool,
     has_claimed_disk: bool,
     past: histories::Past,
+    migration: migration::Migration,
     batch_timer: BatchTimer,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
@@ -148,6 +150,7 @@ impl Server {
             can_use_archive: true,
             has_claimed_disk: false,
             past,
+            migration: Default::default(),
             batch_timer: BatchTimer::new(now),
             changes: Vec::new(),
             last_batch: 0,
@@ -159,6 +162,7 @@ impl Server {
         server.host_saved_replicas();
         // The control group's checkpoint may have a later one.
         server.followed = server.cx.directory().clone();
+        server.follow_migration();
         server.rpc.refresh_header(&server.cx);
         server
     }

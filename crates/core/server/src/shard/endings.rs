@@ -170,9 +170,7 @@ impl Shard {
             if is_done {
                 // Every server that saw a step of the clocks may be lost.
                 let mut lists = vec![directory.clock_steps.clone()];
-                if leader.ledger.version >= directory::GroupVersion::V3 {
-                    (found.iter()).for_each(|it| it.clock_steps.add_to(&mut lists));
-                }
+                (found.iter()).for_each(|it| it.clock_steps.add_to(&mut lists));
                 for steps in lists.iter().filter(|it| **it != directory.clock_steps) {
                     for dates in view.state.unseen_before_the_last_recovery(steps) {
                         leader.command(Command::LoseDates(dates), &view);

@@ -6,7 +6,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::GroupVersion;
 use rand::Rng;
 use replication::Replica;
 
@@ -57,17 +56,10 @@ pub(super) struct Footprints {
 
 struct Attempt {
     footprint: Footprint,
-    is_written: bool,
     url: String,
     began: Duration,
     requests: u64,
     stage: Stage,
-}
-
-/// Until an upgrade from release 0.1.0 is finalised, backups must do instead, and a leader only looks for a
-/// restore's note.
-pub(super) fn are_left(cx: &Context) -> bool {
-    cx.directory().group_version() >= GroupVersion::V2
 }
 
 impl LastEntry {
@@ -111,7 +103,7 @@ impl Footprints {
     /// `None` until the store has answered about the footprint of that entry.
     pub fn outcome_at(&self, index: u64) -> Option<Footprinted> {
         let (attempt, outcome) = self.last.as_ref()?;
-        (attempt.is_written && attempt.footprint.index == index).then_some(*outcome)
+        (attempt.footprint.index == index).then_some(*outcome)
     }
 
     /// Whether the store has answered an attempt that began at `time` or later.
@@ -190,7 +182,6 @@ impl Shard {
             return cx.now >= ours.first_at || ours.requests > 0;
         };
         ours.obstacle.is_some()
-            || last.is_written != are_left(cx)
             || (last.requests, last.stage) != (ours.requests, self.state.stage)
             || last.footprint.index != self.last_entry.index && cx.now >= last.began + RENEW_EVERY
             || ours.is_behind_the_backup
@@ -211,7 +202,6 @@ impl Shard {
         let (log, ours) = (self.outline(cx), &mut self.footprints);
         let attempt = Attempt {
             footprint: log.end,
-            is_written: are_left(cx),
             url: cx.directory().store_of(cx.me)?.clone(),
             began: cx.now,
             requests: ours.requests,
@@ -224,7 +214,6 @@ impl Shard {
             shard: self.id,
             name,
             log,
-            is_written: are_left(cx),
         })
     }
 }

@@ -103,7 +103,6 @@ impl Shard {
             cx.layout().shards.contains_key(&it) && !cx.layout().has_given_up(LogId::Shard(it))
         };
         self.state.inherited_until > GroupTime(0)
-            && cx.directory().group_version() >= GroupVersion::V3
             && (self.state.stage.parent()).is_some_and(can_answer)
     }
 
@@ -116,7 +115,6 @@ impl Shard {
         if let Some(parent) = self.state.stage.parent()
             && (is_for_stock || self.depends_on_parent(cx))
             && cx.now >= self.losses.ask_at
-            && cx.directory().group_version() >= GroupVersion::V3
         {
             let is_waiting = is_for_stock || self.awaits_parent(cx);
             self.losses.ask_at = cx.now + if is_waiting { TELL_EVERY } else { ASK_EVERY };
@@ -168,7 +166,6 @@ impl Shard {
         let has_gone_back =
             !self.state.manifest.cuts.is_empty() || cx.layout().has_given_up(self.log());
         let has_news = self.state.ledger.version >= GroupVersion::V3
-            && cx.directory().group_version() >= GroupVersion::V3
             && (has_gone_back || !self.losses.known.is_empty());
         let children = self.state.stage.children().filter(|_| has_news);
         let children = children.into_iter().flatten();
@@ -191,10 +188,9 @@ impl Shard {
 
     pub(super) fn tell_of_losses(&self, child: ShardId, cx: &Context, rpc: &mut Rpc) {
         let is_a_child = (self.state.stage.children()).is_some_and(|it| it.contains(&child));
-        let is_v3 = cx.directory().group_version() >= GroupVersion::V3;
         let knows_all =
             self.losses.has_looked && !self.is_taking_stock(cx) && !self.awaits_parent(cx);
-        if is_a_child && is_v3 && knows_all {
+        if is_a_child && knows_all {
             let call = Call::NoteLostParts {
                 lost: self.losses.known.clone(),
                 reports_end: self.state.reports_end(),
@@ -215,12 +211,7 @@ impl Shard {
         self.losses.may_vouch_until = cx.now + ANSWER_STANDS_FOR;
         self.losses.add(&lost);
         if let Some(parent) = self.state.stage.parent()
-            && self
-                .state
-                .ledger
-                .version
-                .min(cx.directory().group_version())
-                >= GroupVersion::V3
+            && self.state.ledger.version >= GroupVersion::V3
             && self.are_losses_noted(cx)
         {
             let child = self.id;

@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use directory::GroupVersion;
 use replication::Replica;
 use types::ShardRequest;
 
@@ -119,13 +118,10 @@ impl Shard {
                 return Ok(());
             }
             Call::AtShard(ref request) if let ShardRequest::Gateway(batch) = &**request => {
-                // Otherwise it soon will be, and the call is repeated.
-                if leader.ledger.version >= GroupVersion::V2 {
-                    let answer = leader.judge_gateway(batch, requester.origin.server, &view);
-                    let reply = Reply::Answer(answer);
-                    leader.withhold(requester, ResponseBody::Reply { id, reply });
-                    leader.propose_if_full(replica, cx, &mut load.counters);
-                }
+                let answer = leader.judge_gateway(batch, requester.origin.server, &view);
+                let reply = Reply::Answer(answer);
+                leader.withhold(requester, ResponseBody::Reply { id, reply });
+                leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
             }
             Call::Export(request) => {

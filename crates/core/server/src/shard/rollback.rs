@@ -153,9 +153,7 @@ impl Shard {
 
     #[inline]
     pub(super) fn has_only_begun_the_era(&self, cx: &Context) -> bool {
-        self.last_entry.ends_a_blackout
-            && !self.ends_before_a_blackout(cx)
-            && footprints::are_left(cx)
+        self.last_entry.ends_a_blackout && !self.ends_before_a_blackout(cx)
     }
 
     /// Whether it has yet to take step 2.

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use directory::{GroupVersion, ServerId};
+use directory::ServerId;
 use replication::Replica;
 
 use super::Shard;
@@ -71,7 +71,7 @@ impl Shard {
 
     /// Call when the leader says that it is waiting for the store.
     pub fn bear_witness(&self, leader: ServerId, cx: &Context, rpc: &mut Rpc) {
-        if self.has_stayed_awake(cx) && cx.directory().group_version() >= GroupVersion::V3 {
+        if self.has_stayed_awake(cx) {
             rpc.send(leader, Message::StayedAwake(self.id));
         }
     }

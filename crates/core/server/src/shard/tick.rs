@@ -67,7 +67,7 @@ impl Shard {
             leader.command(Command::Flush, &view);
             self.applied_at_last_flush = load.bytes_applied;
         }
-        let extra_eighths = self.memtable.extra_eighths(self.state.ledger.version);
+        let extra_eighths = self.memtable.extra_eighths();
         let (shard, backed_up_since) = (self.id, self.backups.cure());
         let Some((leader, view)) = self.as_leader(replica, cx) else {
             return;

@@ -30,7 +30,7 @@ mod takeover;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{GroupVersion, Layout, LogId, ServerId};
+use directory::{Layout, LogId, ServerId};
 
 use ejection::{Ejection, Standing};
 
@@ -369,7 +369,6 @@ impl SlowServers {
     fn tell_of_a_burst(&self, is_sudden: bool, cx: &Context, rpc: &mut Rpc) {
         let worst = self.links.values().map(|it| (it.site, it.worst_lag()));
         if let Some(me) = cx.layout().members.get(&cx.me)
-            && cx.directory().group_version() >= GroupVersion::V2
             && (is_sudden || congestion::reached_by_most(worst) > BULK_LAG)
         {
             let at_home = cx
@@ -468,9 +467,7 @@ impl SlowServers {
                 if !unheard.is_empty() {
                     rpc.send(to, Message::Unheard(unheard.clone()));
                 }
-                if (strain.is_notable() || link.strain(now).is_some_and(Strain::is_notable))
-                    && cx.directory().group_version() >= GroupVersion::V2
-                {
+                if strain.is_notable() || link.strain(now).is_some_and(Strain::is_notable) {
                     rpc.send(to, Message::Strain(strain));
                 }
             }

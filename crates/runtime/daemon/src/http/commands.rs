@@ -9,7 +9,7 @@ use api::{
 use axum::{
     Extension, Json,
     extract::{DefaultBodyLimit, Query as Parameters},
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, header::USER_AGENT},
     response::IntoResponse,
     routing::{MethodRouter, get, post},
 };
@@ -23,7 +23,7 @@ use super::{
     call::Call,
     caller::{Api, Caller},
     failure::{Failure, Reply, Unavailable},
-    old_readers, routing,
+    routing,
     session_path::Session,
 };
 
@@ -141,7 +141,7 @@ async fn feed(
         let only_from = sender_of(&caller);
         let request = Request::Mail(mail::Request::Follow { cursor, only_from });
         let mut answer: mail::Answer = caller.try_ask(request).await?.map_err(with_a_way_on)?;
-        if old_readers::may_be_an_old_client(&headers) {
+        if may_be_of_the_previous_release(&headers) {
             answer.next.iter_mut().for_each(|it| it.reading = None);
         }
         return Ok(Json(Commands::from(answer)).into_response());
@@ -171,6 +171,13 @@ fn with_a_way_on(refusal: Refusal) -> Failure {
         parts: Vec::new(),
     };
     Failure::of(StatusCode::BAD_REQUEST, problem)
+}
+
+/// That client refuses a cursor which names its history. Like ours it sends a timeout and no name, but it names no version.
+fn may_be_of_the_previous_release(headers: &HeaderMap) -> bool {
+    headers.contains_key(api::TIMEOUT_HEADER)
+        && !headers.contains_key(api::VERSION_HEADER)
+        && !headers.contains_key(USER_AGENT)
 }
 
 async fn ask(caller: &Caller, request: mail::Request) -> Reply {

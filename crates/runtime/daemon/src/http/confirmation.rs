@@ -32,16 +32,12 @@ pub async fn publish(api: Api, list: CredentialList) -> Reply {
 }
 
 async fn once_safe(api: Api, question: Request) -> Reply {
-    match await_store(api, question).await {
-        // Until then the group promises only what the previous release did.
-        Ok(()) | Err(Refusal::NotFinalised) => progress(Vec::new()),
-        Err(refusal) => Err(refusal.into()),
-    }
+    await_store(api, question).await?;
+    progress(Vec::new())
 }
 
 pub async fn confirm(api: Api, session: SessionId) -> Reply {
-    await_store(api, Request::ConfirmBackup(session)).await?;
-    progress(Vec::new())
+    once_safe(api, Request::ConfirmBackup(session)).await
 }
 
 fn progress(waiting_for: Vec<directory::LogId>) -> Reply {
@@ -56,7 +52,7 @@ async fn await_store(Extension(caller): Api, question: Request) -> Result<(), Re
         delay = match answer {
             Ok(Ok(Progress { waiting_for })) if waiting_for.is_empty() => return Ok(()),
             Ok(Err(Refusal::NotBackedUp(delay))) => delay,
-            Ok(Err(refusal @ (Refusal::NoSuchShard(_) | Refusal::NotFinalised))) => {
+            Ok(Err(refusal @ Refusal::NoSuchShard(_))) => {
                 return Err(refusal);
             }
             _ => BackupDelay::Unanswered,

@@ -7,19 +7,10 @@ use std::collections::BTreeSet;
 
 use api::Cursor;
 use directory::{LogId, Phase};
-use server::{FeedPage, Flagged, Query, Summary};
-use tokio::task::JoinSet;
+use server::{FeedPage, Flagged, Query};
 use wire::{SessionId, ShardId};
 
-use super::{
-    caller::Caller,
-    failure::Failure,
-    queries::{MAX_WAITS, ask},
-    scopes,
-};
-
-/// Well within the calls that one reader may have under way, even if it reads several shards.
-const ASKED_AT_ONCE: usize = 32;
+use super::{caller::Caller, failure::Failure, queries::ask, scopes};
 
 pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure> {
     let directory = caller.directory()?;
@@ -51,7 +42,7 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
         } else if let Some(mut alarms) = probe.flagged.filter(|it| it.alarms > 0) {
             let own = Vec::from_iter(sessions.iter().copied().filter(|it| bucket.contains(*it)));
             let flagged = page.flagged.get_or_insert_default();
-            (flagged.sessions).extend(flagged_among(own, &alarms, caller).await?);
+            (flagged.sessions).extend(flagged_among(own, &alarms));
             scopes::narrow_flags(&caller.holder.scope, &mut alarms, layout);
             flagged.alarms = (flagged.alarms + alarms.alarms).max(flagged.sessions.len() as u64);
         }
@@ -60,32 +51,11 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
 }
 
 /// `probe` has all the alarms of the open shard that has `sessions`.
-async fn flagged_among(
-    mut sessions: Vec<SessionId>,
-    probe: &Flagged,
-    caller: &Caller,
-) -> Result<Vec<SessionId>, Failure> {
-    if !probe.sessions.is_empty() {
-        // Those that found no room in the list count as one more.
-        let flags_everyone = probe.alarms > probe.sessions.len() as u64;
-        sessions.retain(|it| flags_everyone || probe.sessions.contains(it));
-        return Ok(sessions);
-    }
-    // A leader of release 0.2.0 lists none. A page has thousands of sessions, and each question takes a quorum.
-    let mut flagged = Vec::new();
-    for some in sessions.chunks(ASKED_AT_ONCE) {
-        let mut answers = JoinSet::new();
-        for &session in some {
-            let (caller, by_admin) = (caller.clone(), false);
-            let query = Query::Summary { session, by_admin };
-            answers.spawn(async move { (session, ask(&caller, query, MAX_WAITS).await) });
-        }
-        for (session, summary) in answers.join_all().await {
-            let summary: Option<Summary> = summary?;
-            flagged.extend(summary.and_then(|it| it.perhaps_incomplete.then_some(session)));
-        }
-    }
-    Ok(flagged)
+fn flagged_among(mut sessions: Vec<SessionId>, probe: &Flagged) -> Vec<SessionId> {
+    // Those that found no room in the list count as one more.
+    let flags_everyone = probe.alarms > probe.sessions.len() as u64;
+    sessions.retain(|it| flags_everyone || probe.sessions.contains(it));
+    sessions
 }
 
 /// A page with no reports, which counts the alarms that the caller may know of.

@@ -15,7 +15,6 @@ mod gateways;
 mod inherited_flags;
 mod late_reports;
 mod metrics;
-mod old_readers;
 mod pipeline;
 mod queries;
 mod reports;

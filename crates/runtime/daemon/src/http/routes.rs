@@ -17,7 +17,7 @@ use super::{
     caller::{Api, ask, ask_for, look},
     commands, confirmation,
     failure::{Failure, Reply},
-    gateways, metrics, old_readers, reports, scopes,
+    gateways, metrics, reports, scopes,
     session_path::Session,
     sessions, vehicles, workshops,
 };
@@ -102,17 +102,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/directory",
-            get(
-                async |Extension(caller): Api, headers: HeaderMap| -> Reply {
-                    let seen = caller.call(Call::Look).await?;
-                    let mut directory =
-                        scopes::directory_for(&caller.holder.scope, &seen.directory);
-                    if old_readers::may_be_one(&caller.holder.identity, &headers) {
-                        old_readers::simplify(&mut directory);
-                    }
-                    Ok(Json(directory).into_response())
-                },
-            ),
+            get(async |Extension(caller): Api| -> Reply {
+                let seen = caller.call(Call::Look).await?;
+                let directory = scopes::directory_for(&caller.holder.scope, &seen.directory);
+                Ok(Json(directory).into_response())
+            }),
         ),
         (
             "/v1/counters",

@@ -31,7 +31,7 @@ use std::{
 
 use api::PeerCounters;
 use bytes::Bytes;
-use directory::{GroupVersion, ServerId};
+use directory::ServerId;
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 use slab::Slab;
 use tracing::debug;
@@ -69,7 +69,6 @@ pub struct Mesh {
     /// The links that are not open yet, oldest first, with when each began.
     opening: VecDeque<(LinkKey, Duration)>,
     peers: BTreeMap<ServerId, Peer>,
-    may_stripe: bool,
     outgoing: BTreeMap<ServerId, stripes::Outgoing>,
     incoming: BTreeMap<ServerId, stripes::Incoming>,
 
@@ -110,7 +109,6 @@ impl Mesh {
             links: Slab::new(),
             opening: VecDeque::new(),
             peers: BTreeMap::new(),
-            may_stripe: false,
             outgoing: BTreeMap::new(),
             incoming: BTreeMap::new(),
             ready: Vec::new(),
@@ -148,11 +146,6 @@ impl Mesh {
             self.links.get(key).inspect(|link| link.discard_unsent());
             self.close(key, &why, now);
         }
-    }
-
-    /// The previous release knows nothing of stripes.
-    pub fn set_version(&mut self, version: GroupVersion) {
-        self.may_stripe = version >= GroupVersion::V2;
     }
 
     /// Gives every peer this much longer to answer. To replace links that are only late would take a handshake

@@ -72,7 +72,7 @@ pub(super) struct Incoming {
 /// Sending.
 impl Mesh {
     pub(super) fn begin_striping(&mut self, to: ServerId, now: Duration) {
-        if self.may_stripe && !self.outgoing.contains_key(&to) && self.spare_stripes() > 0 {
+        if !self.outgoing.contains_key(&to) && self.spare_stripes() > 0 {
             info!(peer = %to, "packets to a peer are being lost, so it gets more connections");
             let outgoing = Outgoing {
                 stream: Sender::new(rand::random()),

@@ -484,12 +484,11 @@ fn a_server_of_another_group_with_the_same_root_is_not_heard() {
 }
 
 /// The first has found that it is losing packets to the second.
-fn lossy_pair(version: GroupVersion, is_listed: bool) -> (Node, Node) {
+fn lossy_pair(is_listed: bool) -> (Node, Node) {
     let (mut one, mut two) = connected_pair(&TestGroup::found());
     if is_listed {
         two.knows(1, &one.address);
     }
-    one.mesh.set_version(version);
     one.mesh.begin_striping(ServerId(2), one.now);
     one.after(250);
     run_until(&mut one, &mut two, |one, _| {
@@ -500,7 +499,7 @@ fn lossy_pair(version: GroupVersion, is_listed: bool) -> (Node, Node) {
 
 #[test]
 fn frames_go_round_a_stripe_that_is_stuck_and_stay_in_order() {
-    let (mut one, mut two) = lossy_pair(GroupVersion::V2, true);
+    let (mut one, mut two) = lossy_pair(true);
     let (_, stuck) = (two.mesh.links.iter_mut().find(|(_, it)| it.is_stripe)).unwrap();
     two.poll.registry().deregister(&mut stuck.socket).unwrap();
     let frames = Vec::from_iter((1..100).map(|nth| (1, Bytes::from(vec![nth; 9_000]))));
@@ -522,7 +521,7 @@ fn frames_go_round_a_stripe_that_is_stuck_and_stay_in_order() {
 
 #[test]
 fn stripes_are_closed_once_they_lose_nothing_and_that_is_no_hang_up() {
-    let (mut one, mut two) = lossy_pair(GroupVersion::V2, true);
+    let (mut one, mut two) = lossy_pair(true);
     one.mesh.allow(100 * stripes::KEPT_FOR);
     assert!(one.mesh.is_striping(ServerId(2)));
 
@@ -538,21 +537,19 @@ fn stripes_are_closed_once_they_lose_nothing_and_that_is_no_hang_up() {
 }
 
 #[test]
-fn a_peer_that_may_not_or_will_not_have_stripes_loses_no_frame() {
-    for (version, dials) in [(GroupVersion::V1, 1), (GroupVersion::V2, 9)] {
-        let (mut one, mut two) = lossy_pair(version, false);
+fn a_peer_that_will_not_have_stripes_loses_no_frame() {
+    let (mut one, mut two) = lossy_pair(false);
 
-        one.send(2, "as before");
-        one.after(250);
-        run_until(&mut one, &mut two, |_, two| two.has(1, "as before"));
+    one.send(2, "as before");
+    one.after(250);
+    run_until(&mut one, &mut two, |_, two| two.has(1, "as before"));
 
-        assert_eq!(one.mesh.counters().dials, dials);
-    }
+    assert_eq!(one.mesh.counters().dials, 9);
 }
 
 #[test]
 fn a_removed_server_loses_its_stripes_too() {
-    let (mut one, mut two) = lossy_pair(GroupVersion::V2, true);
+    let (mut one, mut two) = lossy_pair(true);
 
     two.removes(1);
 

@@ -1,7 +1,7 @@
 //! An *excerpt* is a run of a page's payloads with a checksum of its own, so that a lookup need not read the rest.
 //!
 //! That matters most while a part's holder is away, when two bytes cross links for each one that is read. A page that is
-//! compressed has none, and is smaller already. Their list comes last in a row group's index, where the previous release
+//! compressed has none, and is smaller already. Their list comes last in a row group's index, where release 0.1.0
 //! passes over it. See `journal/queries-in-the-dark.md`.
 
 use serde::{Deserialize, Serialize};

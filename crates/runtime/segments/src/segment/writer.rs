@@ -72,7 +72,6 @@ pub struct Writer<'a, S: Sink> {
     last: Option<Key>,
     sessions: Vec<(SessionId, Range<u64>)>,
     row_group_rows: usize,
-    has_excerpts: bool,
     /// The open row group's sessions, sequence numbers, dates and clock offsets.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
     makings: Option<[Vec<i64>; MAKING_COLUMNS]>,
@@ -107,7 +106,7 @@ impl<'a, S: Sink> Writer<'a, S> {
         Self::with_makings(sink, folder, false)
     }
 
-    /// Unless it `has_makings` it keeps none, and the previous release can read it.
+    /// Unless it `has_makings` it keeps none, and is laid out as release 0.1.0 had it.
     pub fn with_makings(sink: S, folder: &'a Path, has_makings: bool) -> Result<Self, WriteError> {
         let schema = if has_makings {
             &SCHEMA_WITH_MAKINGS
@@ -127,7 +126,6 @@ impl<'a, S: Sink> Writer<'a, S> {
             last: None,
             sessions: Vec::new(),
             row_group_rows: ROW_GROUP_ROWS,
-            has_excerpts: true,
             numbers: Default::default(),
             makings: has_makings.then(Default::default),
             payloads: Vec::new(),
@@ -139,15 +137,6 @@ impl<'a, S: Sink> Writer<'a, S> {
     pub fn with_row_group_rows(self, row_group_rows: usize) -> Self {
         Self {
             row_group_rows,
-            ..self
-        }
-    }
-
-    /// Without them, the file is the very one that the previous release would write. It can read either.
-    #[must_use]
-    pub fn with_excerpts(self, has_excerpts: bool) -> Self {
-        Self {
-            has_excerpts,
             ..self
         }
     }
@@ -250,7 +239,7 @@ impl<'a, S: Sink> Writer<'a, S> {
                 makings: None,
             })
             .collect();
-        let excerpts = (self.has_excerpts && codec == Codec::Plain)
+        let excerpts = (codec == Codec::Plain)
             .then(|| self.excerpts_of(&chunks))
             .transpose()?;
         self.numbers.iter_mut().for_each(Vec::clear);

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use archive::Error;
-use directory::GroupVersion;
 use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -61,10 +60,7 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
             backups::path(group, shard, later)
         )));
     }
-    let apart_from = match shared.data_dir.version() >= GroupVersion::V2 {
-        true => shared.data_dir.tuning().layout_bytes_apart,
-        false => usize::MAX,
-    };
+    let apart_from = shared.data_dir.tuning().layout_bytes_apart;
     let tidies_after = layouts::is_chosen_to_check(&backup).then(|| shards_beside(&backup));
     let (path, backup) = (backups::path(group, shard, rank), backup.make(&key));
     let (bytes, tidies_after) = {

@@ -37,13 +37,7 @@ struct Found {
     root_number: Option<u8>,
 }
 
-pub fn leave_footprint(
-    shared: &Arc<Shared>,
-    shard: ShardId,
-    name: u64,
-    log: Box<LogOutline>,
-    is_written: bool,
-) {
+pub fn leave_footprint(shared: &Arc<Shared>, shard: ShardId, name: u64, log: Box<LogOutline>) {
     let answer = move |shared: &Shared, outcome: Result<_, Error>| {
         shared.done(Done::LeftFootprint {
             shard,
@@ -51,7 +45,7 @@ pub fn leave_footprint(
             outcome: outcome.map_err(|error| format!("it cannot leave a footprint: {error}")),
         })
     };
-    let job = move |shared: &Shared| answer(shared, leave(shared, shard, name, &log, is_written));
+    let job = move |shared: &Shared| answer(shared, leave(shared, shard, name, &log));
     if !spawn(shared, Work::LeaveFootprint(shard), job) {
         let busy = Error::Unavailable("earlier ones have yet to arrive".into());
         answer(shared, Err(busy));
@@ -63,7 +57,6 @@ fn leave(
     shard: ShardId,
     name: u64,
     log: &LogOutline,
-    is_written: bool,
 ) -> Result<Footprinted, Error> {
     let connection = connect(shared, None)?;
     let (directory, key) = (shared.directory().zip(shared.store_key()))
@@ -76,8 +69,6 @@ fn leave(
         return Ok(Footprinted::NotOurStore);
     } else if was_restored()? {
         return Ok(Footprinted::Restored);
-    } else if !is_written {
-        return Ok(Footprinted::Unwritten);
     }
     let path = format!("{}/{name:016x}", folder(&directory, shard));
     let bytes = postcard::to_stdvec(&(&path, log.end)).expect("a vector never fills");

@@ -1,17 +1,14 @@
 //! How release 0.1.0, which leaves no footprints, shows how far a shard's log has got: by the [`Rank`] in its backup's
 //! name and, since it makes no backup in a pause, by one in `group-5f0c…/ranks/12`.
+//!
+//! Nothing else shows that the disks of a group which is being migrated from that release are old copies.
 
 use archive::{Error, Store};
-use directory::{Directory, GroupVersion};
+use directory::Directory;
 use server::Rank;
 use wire::ShardId;
 
 use crate::backups;
-
-/// Whether a server of that release may lead a shard.
-pub(super) fn are_in_use(directory: &Directory) -> bool {
-    directory.group_version() < GroupVersion::V2
-}
 
 /// Each must be judged by itself, since either may be of a lost history and outrank the other.
 pub(super) fn read(

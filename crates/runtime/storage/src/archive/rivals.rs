@@ -9,7 +9,7 @@
 //! ```
 
 use archive::{Error, Store};
-use directory::{Directory, GroupVersion, RestoredAs};
+use directory::{Directory, RestoredAs};
 
 use super::{Connection, PING_TIMEOUT};
 use crate::{
@@ -55,10 +55,6 @@ fn rival(shared: &Shared, store: &Store, ours: &Directory) -> Result<Option<u64>
         if signer < settled {
             // For the servers that have restarted, in case it has been deleted.
             lock(&shared.archive.settled).url.clear();
-            return Ok(None);
-        }
-        // Earlier releases settle nothing.
-        if ours.group_version() < GroupVersion::V3 {
             return Ok(None);
         }
         for later in signer + 1..=present {

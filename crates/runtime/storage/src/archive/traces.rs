@@ -39,7 +39,7 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
         traces.is_restored = rivals::was_restored(shared, store, &directory)?;
         if traces.is_restored || !traces.footprints.is_empty() {
             return Ok(None);
-        } else if ranks::are_in_use(&directory) || !folder.has_any_of(log.end.history) {
+        } else if !folder.has_any_of(log.end.history) {
             traces.ranks.extend(ranks::read(store, &directory, shard)?);
         }
         Ok(Move::farewell(store, &directory)?

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use directory::{Description, GroupVersion, LogId, PieceId};
+use directory::{Description, LogId, PieceId};
 use segments::ReadAt;
 use wire::ShardId;
 
@@ -38,8 +38,7 @@ impl CopySource {
                 return Ok(false);
             };
             let reply = answer(&shared, request, &mut held).unwrap_or(Reply::Nothing);
-            let may_hold = matches!(reply, Reply::Checkpoint(_))
-                && (shared.directory()).is_some_and(|it| it.group_version() >= GroupVersion::V2);
+            let may_hold = matches!(reply, Reply::Checkpoint(_));
             drop(shared);
             let framed = frame(&reply)?;
             if may_hold && framed.len() > MAX_UNHELD_BYTES {

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use directory::{GroupVersion, LogId, since_v2};
+use directory::{LogId, since_v2};
 use host::fs;
 use serde::{Deserialize, Serialize};
 use server::{Checkpoint, SessionSnapshot};
@@ -77,16 +77,12 @@ impl CheckpointFiles {
         &self,
         checkpoint: Checkpoint,
         last: Option<&Saved>,
-        version: GroupVersion,
         mut pace: impl FnMut(u64),
     ) -> Result<Saved, Failure> {
         let sessions = &checkpoint.sessions;
         let shared = last.filter(|it| it.checkpoint.sessions.shares_a_base_with(sessions));
         let mut base = shared.and_then(|it| it.base);
-        if base.is_none()
-            && version >= GroupVersion::V2
-            && sessions.lasting_base_len() >= self.sessions_in_a_base
-        {
+        if base.is_none() && sessions.lasting_base_len() >= self.sessions_in_a_base {
             base = Some(self.save_base(sessions, &mut pace)?);
         }
         self.replace(checkpoint, base, last.and_then(|it| it.base), pace)

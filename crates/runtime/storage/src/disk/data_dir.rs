@@ -98,20 +98,13 @@ impl DataDir {
         Self { tuning, ..self }
     }
 
-    /// No release that does not know this version opens it.
-    pub(crate) fn version(&self) -> GroupVersion {
-        *self.version.lock()
-    }
-
     pub(crate) fn tuning(&self) -> Tuning {
         self.tuning
     }
 
     /// Has `writer` make the same bytes as the group's other servers would, or parity would have to be made again.
     pub(crate) fn tuned<'a, S: Sink>(&self, writer: Writer<'a, S>) -> Writer<'a, S> {
-        writer
-            .with_row_group_rows(self.tuning.row_group_rows)
-            .with_excerpts(self.version() >= GroupVersion::V2)
+        writer.with_row_group_rows(self.tuning.row_group_rows)
     }
 
     /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write and gives it

@@ -5,7 +5,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
-use directory::{GroupVersion, LogId};
+use directory::LogId;
 use host::{
     fs,
     sync::{Mutex, RwLock, RwLockReadGuard},
@@ -90,13 +90,12 @@ impl Replica {
     pub fn save_checkpoint(
         &self,
         checkpoint: Checkpoint,
-        version: GroupVersion,
         pace: impl FnMut(u64),
     ) -> Result<(), Failure> {
         let _saving = lock(&self.saving);
         let last = self.saved();
         if (last.as_ref()).is_none_or(|it| it.checkpoint.at.index < checkpoint.at.index) {
-            let saved = self.files.save(checkpoint, last.as_ref(), version, pace)?;
+            let saved = self.files.save(checkpoint, last.as_ref(), pace)?;
             *lock(&self.checkpoint) = Some(saved);
         }
         Ok(())

@@ -10,11 +10,11 @@ use std::{
     time::Duration,
 };
 
-use directory::{GroupVersion, LogId, PieceId, Pieces, ServerId};
+use directory::{LogId, PieceId, Pieces, ServerId};
 use host::{sync::mpsc, time::Instant};
 use segments::Error;
 use server::{
-    CallId, Done, Found, HistoryRead, Lookup, ReadMessage, ReadReply, ReadRequest, overload::Queue,
+    CallId, Done, Found, HistoryRead, ReadMessage, ReadReply, ReadRequest, overload::Queue,
 };
 
 use super::{
@@ -34,8 +34,6 @@ const MAX_DELAY: Duration = Duration::from_millis(500);
 const SLOTS_FOR_PEERS: isize = 1024;
 /// Likewise from the archive. At 30 ms a request, that is 4,000 requests a second.
 const SLOTS_FOR_ARCHIVE: isize = 128;
-/// A holder of the previous release sends a page whole, and a larger one would hold up the log's entries behind it.
-const MAX_WHOLE_PAGE_BYTES: usize = 256 << 10;
 /// How often timeouts are looked at, while there are any.
 const TICK: Duration = Duration::from_millis(25);
 /// The caches let go of what nobody has read for this long, or twice that. They would otherwise fill, in time, with parts
@@ -234,15 +232,9 @@ impl Dispatcher {
     }
 
     fn pass_on(&mut self, pending: Box<PendingLookup>, peer: ServerId) {
-        let mut lookup = pending.lookup.clone();
-        if let Lookup::Scan(scan) = &mut lookup
-            && (self.shared.directory()).is_none_or(|it| it.group_version() < GroupVersion::V2)
-        {
-            scan.max_bytes = scan.max_bytes.min(MAX_WHOLE_PAGE_BYTES);
-        }
         let read = HistoryRead {
             shard: pending.shard,
-            lookup,
+            lookup: pending.lookup.clone(),
             is_in_archive: pending.is_in_archive,
             silent: pending.silent.clone(),
             time_left: (pending.deadline - Instant::now()).min(CALL_TIMEOUT),

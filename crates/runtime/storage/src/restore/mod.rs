@@ -482,7 +482,7 @@ impl DataDir {
             let log = LogId::Shard(*shard);
             let folder = replica_folder(self.path(), log);
             create_folder(&folder)?;
-            CheckpointFiles::of(self, log).save(checkpoint.clone(), None, self.version(), drop)?;
+            CheckpointFiles::of(self, log).save(checkpoint.clone(), None, drop)?;
             sync_folder(self.path())?;
         }
         Ok(())

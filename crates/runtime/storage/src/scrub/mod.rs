@@ -382,7 +382,7 @@ mod tests {
             sessions: Default::default(),
         };
         shared.replicas()[0]
-            .save_checkpoint(checkpoint, directory::GroupVersion::CURRENT, drop)
+            .save_checkpoint(checkpoint, drop)
             .unwrap();
         let checkpoint = folder.path().join("shards/0/checkpoint");
         let intact = damage(&checkpoint);

@@ -73,7 +73,7 @@ fn after_a_restart(disk: &mut Disk) -> Option<Checkpoint> {
 
 #[test]
 fn silent_sessions_are_written_once_and_are_all_there_after_a_restart() {
-    let mut disk = disk_of(GroupVersion::V2);
+    let mut disk = disk_of(GroupVersion::V3);
     let mut last = flush(&disk, 0, &silent_sessions());
     let written = |disk: &Disk| {
         Vec::from_iter(
@@ -109,18 +109,8 @@ fn silent_sessions_are_written_once_and_are_all_there_after_a_restart() {
 }
 
 #[test]
-fn until_an_upgrade_is_finalised_one_file_has_every_session() {
-    let disk = disk_of(GroupVersion::V1);
-    let last = flush(&disk, 0, &silent_sessions());
-    let file = fs::read(disk.path("shards/0/checkpoint")).unwrap();
-    assert!(
-        positions_at(&wrenfield_storage::checkpoint_in(&file).unwrap()).eq(positions_at(&last))
-    );
-}
-
-#[test]
 fn a_checkpoint_whose_base_is_damaged_missing_or_another_is_given_up() {
-    let other = disk_of(GroupVersion::V2);
+    let other = disk_of(GroupVersion::V3);
     flush(&other, 0, &silent_sessions());
     let harms: [&dyn Fn(&PathBuf); 3] = [
         &|it| flip(it, 1000),
@@ -128,7 +118,7 @@ fn a_checkpoint_whose_base_is_damaged_missing_or_another_is_given_up() {
         &|it| _ = fs::copy(&bases(&other)[0], it).unwrap(),
     ];
     for harm in harms {
-        let mut disk = disk_of(GroupVersion::V2);
+        let mut disk = disk_of(GroupVersion::V3);
         flush(&disk, 0, &silent_sessions());
         disk.stop();
         harm(&bases(&disk)[0]);
@@ -139,7 +129,7 @@ fn a_checkpoint_whose_base_is_damaged_missing_or_another_is_given_up() {
 
 #[test]
 fn a_base_that_is_deleted_under_a_running_server_is_written_again() {
-    let mut disk = disk_of(GroupVersion::V2);
+    let mut disk = disk_of(GroupVersion::V3);
     let last = flush(&disk, 0, &silent_sessions());
     fs::remove_file(&bases(&disk)[0]).unwrap();
     eventually(|| bases(&disk).pop());

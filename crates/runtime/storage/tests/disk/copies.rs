@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use directory::{Directory, GroupVersion, LogId, ManifestChange, ServerId};
+use directory::{LogId, ManifestChange, ServerId};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use server::{Checkpoint, Done, Job, TaskKind};
 
@@ -17,33 +17,27 @@ use crate::group::{
     durable_manifest, eventually, flip, group, part,
 };
 
-/// The previous release knows only how to ask for it whole.
 #[test]
-fn a_long_checkpoint_is_fetched_in_parts_once_the_upgrade_is_finalised() {
-    for (version, is_in_parts) in [(GroupVersion::V1, false), (GroupVersion::V2, true)] {
-        let (network, [source, behind]) = group();
-        source.storage().set_directory(Arc::new(Directory {
-            format: Directory::FORMATS.of(version),
-            ..directory(1)
-        }));
-        let mut state = vec![0; 1 << 20];
-        StdRng::seed_from_u64(0).fill_bytes(&mut state);
-        let checkpoint = Checkpoint {
-            state: state.clone().into(),
-            ..checkpoint(5, 0)
-        };
-        let (log, from, after) = (SHARD, ServerId(1), 0);
-        (source.storage()).submit(Job::SaveCheckpoint { log, checkpoint });
-        source.done();
+fn a_long_checkpoint_is_fetched_in_parts() {
+    let (network, [source, behind]) = group();
+    source.storage().set_directory(Arc::new(directory(1)));
+    let mut state = vec![0; 1 << 20];
+    StdRng::seed_from_u64(0).fill_bytes(&mut state);
+    let checkpoint = Checkpoint {
+        state: state.clone().into(),
+        ..checkpoint(5, 0)
+    };
+    let (log, from, after) = (SHARD, ServerId(1), 0);
+    (source.storage()).submit(Job::SaveCheckpoint { log, checkpoint });
+    source.done();
 
-        behind.storage().submit(Job::Fetch { log, from, after });
+    behind.storage().submit(Job::Fetch { log, from, after });
 
-        let Done::Fetched { checkpoint, .. } = behind.done() else {
-            panic!("not a fetch")
-        };
-        assert!(checkpoint.is_some_and(|it| it.state == state));
-        assert_eq!(network.writes.load(Ordering::SeqCst) > 4, is_in_parts);
-    }
+    let Done::Fetched { checkpoint, .. } = behind.done() else {
+        panic!("not a fetch")
+    };
+    assert!(checkpoint.is_some_and(|it| it.state == state));
+    assert!(network.writes.load(Ordering::SeqCst) > 4);
 }
 
 #[test]

@@ -37,10 +37,6 @@ impl Confirm {
             !seen.signed.is_still_a_copy(),
             "this group is a rehearsal, or half restored, so it writes nothing to its store"
         );
-        ensure!(
-            seen.group_version >= directory::GroupVersion::V2,
-            api::Refusal::NotFinalised
-        );
         let change = format!("any change to {name}");
         Unconfirmed::from_iter([session]).confirm(&mut group, &change, REPEAT)?;
         crate::unfinished_replacement::forget(paths, name);

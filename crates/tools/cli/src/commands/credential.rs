@@ -161,7 +161,7 @@ impl Issue {
         let signed = match seen {
             Some(seen) => Some(seen.signed.clone()),
             None => survey::look(&self.target, paths, &paths.root_key())?
-                .map(|mut group| anyhow::Ok(group.latest_directory()?.signed))
+                .map(|mut group| anyhow::Ok(group.latest_directory_of_any_version()?.signed))
                 .transpose()?,
         };
         match signed
@@ -209,9 +209,9 @@ impl Issue {
         )?;
         // The record would be in every list that this folder gives the group, which would refuse them all.
         ensure!(
-            version >= GroupVersion::V2
+            !version.needs_migration()
                 || GroupVersion::needed_by(&holder) <= version && scope == Default::default(),
-            api::Refusal::NotFinalised
+            api::Refusal::NotMigrated
         );
         let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
         check_is_free(&folder, &holder)?;
@@ -316,7 +316,7 @@ impl List {
         let in_group = self
             .target
             .connect(paths)
-            .and_then(|mut group| group.latest_directory());
+            .and_then(|mut group| group.latest_directory_of_any_version());
         let in_group = in_group.map(|directory| directory.signed.credentials);
         let (mut all, published) = match (read_credential_list(&paths.credential_list()), in_group)
         {
@@ -452,7 +452,10 @@ impl Audience {
     fn find(target: &Target, paths: &Paths) -> anyhow::Result<Self> {
         let mut group = target.connect(paths)?;
         // The first to answer may have been removed from another machine, and have heard nothing since.
-        let (directory, servers) = match (group.latest_directory(), local_members(paths)) {
+        let (directory, servers) = match (
+            group.latest_directory_of_any_version(),
+            local_members(paths),
+        ) {
             (Ok(seen), _) => {
                 let servers = seen.layout.in_service();
                 (Some(seen), servers)
@@ -482,7 +485,7 @@ impl Audience {
         endings
             .retain(|it| it.value.ends_a_key() && !matches!(it.value.holder, Identity::Server(_)));
         let has_no_backups =
-            |it: &PublicDirectory| it.archive.is_none() || it.group_version < GroupVersion::V2;
+            |it: &PublicDirectory| it.archive.is_none() || it.group_version.needs_migration();
         // A group that waits for a restore makes no backups, and the restore reads its disks.
         if endings.is_empty()
             || self.directory.as_ref().is_some_and(has_no_backups)

@@ -1,10 +1,9 @@
 //! `declare-wiped`: records an operator's word that a place which no purge can reach has no reports.
 
 use anyhow::ensure;
-use api::Refusal;
 use archive::Location;
 use authority::Paths;
-use directory::{GroupVersion, Leftover, ServerId};
+use directory::{Leftover, ServerId};
 
 use crate::{group::Target, text};
 
@@ -31,7 +30,7 @@ struct Place {
     /// Every store that the group left under an earlier release, if there is any
     #[arg(long)]
     earlier_stores: bool,
-    /// Every data directory that a member stopped using before the upgrade to this release was finalised, if there is any
+    /// Every data directory that a member stopped using before the group left release 0.1.0 or 0.2.0, if there is any
     #[arg(long)]
     earlier_disks: bool,
 }
@@ -40,17 +39,9 @@ impl DeclareWiped {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let directory = group.latest_directory()?;
-        ensure!(
-            directory.group_version >= GroupVersion::V2,
-            Refusal::NotFinalised
-        );
         let mut wiped =
             Vec::from_iter(self.place.earlier_stores.then_some(Leftover::EarlierStores));
         if self.place.earlier_disks {
-            ensure!(
-                directory.group_version >= GroupVersion::V3,
-                Refusal::NotFinalised
-            );
             wiped.push(Leftover::EarlierDisks(()));
         }
         for id in self.place.ids.into_iter().map(ServerId) {

@@ -126,12 +126,6 @@ impl Erase {
         if let Some(mail) = &mail.doomed {
             println!("erased {mail} in its mailbox");
         }
-        if directory.group_version == GroupVersion::V2 {
-            eprintln!(
-                "warning: the bytes of any commands and results of {name} stay until the group's upgrade is finalised. \
-                 See `wrenfield upgrade`, and then repeat this"
-            );
-        }
         // An earlier release's bootstrap left them, and so does one from another copy of the folder.
         super::bootstrap::delete_first_checkpoints(paths, directory.group)?;
         if self.now {
@@ -240,9 +234,6 @@ struct Mail {
 
 impl Mail {
     fn of(group: &mut Group, session: SessionId, version: GroupVersion) -> anyhow::Result<Self> {
-        if version < GroupVersion::V2 {
-            return Ok(Self::default());
-        }
         let commands = Self::erasable(group, session)?;
         let held = commands.iter().filter(|it| it.state == State::Held).count();
         let counts = [(commands.len() - held, "result"), (held, "held command")];
@@ -256,7 +247,7 @@ impl Mail {
         };
         Ok(Self {
             doomed: (!words.is_empty()).then(|| words.join(" and ")),
-            before: (version >= GroupVersion::V3).then_some(before),
+            before: Some(before),
             counted: commands,
         })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use authority::Paths;
-use directory::{GroupVersion, Layout, PlacementChange, Spread, Zone};
+use directory::{Layout, PlacementChange, Spread, Zone};
 
 use crate::{group::Target, survival::Losses, text};
 
@@ -41,18 +41,13 @@ impl Placement {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let directory = group.latest_directory()?;
-        let (mut layout, is_mixed) = (directory.layout, directory.group_version < GroupVersion::V2);
+        let mut layout = directory.layout;
         let change = self.change(&layout)?;
         if change != PlacementChange::default() {
-            // A server of the previous release would only say that it has no such route.
-            ensure!(!is_mixed, api::Refusal::NotFinalised);
             group.finish(|server| server.set_placement(&change))?;
             layout.change_placement(&change)?;
         }
-        match is_mixed {
-            true => println!("spread   nearest, until `wrenfield upgrade --finalise`"),
-            false => println!("spread   {}", layout.spread),
-        }
+        println!("spread   {}", layout.spread);
         println!("gather   {}", if layout.gathers { "on" } else { "off" });
         println!("zones    {}", zones_line(&layout));
         if change != PlacementChange::default() {

@@ -67,8 +67,8 @@ impl Receive {
             }
             ensure!(
                 self.every.is_some() || progressed.elapsed() < self.patience,
-                "the group has said nothing of commands for {:?}; check that it is running, that these credentials are \
-                 from it, and that its upgrade has been finalised",
+                "the group has said nothing of commands for {:?}; check that it is running, and that these credentials are \
+                 from it",
                 self.patience
             );
             pass_over_warnings(client.step(STEP).map(drop))?;

@@ -23,7 +23,7 @@ use crate::{
 /// It is for when `remove --now` or `rekey --fresh` fails, or `status` shows servers, addresses or removals that
 /// are not yours. It takes the servers from the records beside the root key and from their own answers, and each log's
 /// place from its own replicas. It is also a `rekey --fresh`. Retention and the quota go back to their defaults, and drains stop.
-/// The archive is paused. Until an upgrade from 0.1.0 is finalised, it is forgotten instead, unless a shard may need its backup.
+/// The archive is paused.
 #[derive(clap::Args)]
 pub struct Recover {
     /// The ids or names of stolen servers that have not been removed from here yet

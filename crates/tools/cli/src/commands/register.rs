@@ -262,11 +262,5 @@ fn first_refused(
             return Ok(Some((place, why.clone())));
         }
     }
-    if let Some(api::Error::Refused(why @ Refusal::NotFinalised)) = error.downcast_ref()
-        && let Some(place) =
-            (vehicles.iter()).position(|it| it.session.choice_for(&it.name) > Some(0))
-    {
-        return Ok(Some((place, why.clone())));
-    }
     Err(error)
 }

@@ -1,11 +1,11 @@
-//! `upgrade`: what is left of a rolling upgrade, and its last step.
+//! `upgrade`: what is left of an upgrade, and its last step.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use api::Client;
 use authority::{Authority, Paths};
-use directory::Mandate;
+use directory::{Mandate, ServerId};
 
 use crate::{
     archiving::Risks,
@@ -20,10 +20,12 @@ use crate::{
 /// A server needs one frame and one sync. This is enough for one that was restarting at the time.
 const RECORDED_WITHIN: Duration = Duration::from_secs(60);
 
-/// Show what is left of a rolling upgrade to this release, or finalise it
+/// Show what is left of an upgrade to this release, or finalise it
 ///
-/// Replace the binary on one server at a time. Until the upgrade is finalised the group keeps to the previous
-/// release's formats, so any server can go back to that release, and some new features are off.
+/// From a finalised 0.3.0, replace the binary on one server at a time. Until the upgrade is finalised the group keeps to
+/// that release's formats, so any server can go back, and some new features are off.
+///
+/// From anything older, stop every server, start this release on each, and finalise. The group is idle until then.
 #[derive(clap::Args)]
 pub struct Upgrade {
     /// Switch the group to this release's formats, for good. This needs the root key, and an answer from every server
@@ -35,6 +37,14 @@ pub struct Upgrade {
     // As for `archive set`, which says why it is off. See journal/guarding-the-archive.md.
     #[arg(long, env = "WRENFIELD_UNPROTECTED_STORE", value_parser = clap::builder::BoolishValueParser::new())]
     unprotected: bool,
+    /// With --finalise: need no answer from these servers, which are lost. Never start an earlier release on them again
+    #[arg(
+        long,
+        value_name = "ID,...",
+        value_delimiter = ',',
+        requires = "finalise"
+    )]
+    without: Vec<u16>,
     #[command(flatten)]
     target: Target,
 }
@@ -43,7 +53,10 @@ impl Upgrade {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let upgrade = match self.finalise {
-            true => finalise(&mut Authority::open(paths.dir())?, &mut group)?,
+            true => {
+                let lost = self.without.iter().copied().map(ServerId).collect();
+                finalise(&mut Authority::open(paths.dir())?, &mut group, &lost)?
+            }
             false => Overview::gather(&mut group, paths)?.upgrade,
         };
         ensure!(
@@ -65,16 +78,22 @@ impl Upgrade {
     }
 }
 
-fn finalise(authority: &mut Authority, group: &mut Group) -> anyhow::Result<health::Upgrade> {
+fn finalise(
+    authority: &mut Authority,
+    group: &mut Group,
+    lost: &BTreeSet<ServerId>,
+) -> anyhow::Result<health::Upgrade> {
     let survey = Survey::take(authority, group)?;
-    survey::agree(&survey, authority, group)?;
+    survey::agree_on_any_version(&survey, authority, group)?;
     let (members, listed) = (survey.members(), survey.latest().group_version);
     // Each speaks for itself, since a stolen server could say anything of the others.
     let look = |group: &Group| {
         let mut servers = ask_each(group, &members, Client::server_status);
         let ids = ask_each(group, &members, |server| Ok(server.replicas()?.server));
         servers.retain(|id, _| ids.get(id) == Some(id));
-        health::Upgrade::among(members.keys().copied(), &servers, listed)
+        let needed =
+            (members.keys().copied()).filter(|it| servers.contains_key(it) || !lost.contains(it));
+        health::Upgrade::among(needed, &servers, listed)
     };
     let before = look(group);
     // Any server can spread the signature, so there is no taking it back.
@@ -125,6 +144,9 @@ fn describe(upgrade: &health::Upgrade) -> String {
         false if !upgrade.silent.is_empty() => {
             "as far as the servers that answer know. If `wrenfield upgrade --finalise` has been begun, take no server back"
         }
+        false if version.needs_migration() => {
+            "so it can still go back to the release that it came from"
+        }
         false => "so any server can still run the previous release",
     };
     let steps = String::from_iter(steps.iter().map(|step| format!("\n* {step}")));
@@ -133,8 +155,6 @@ fn describe(upgrade: &health::Upgrade) -> String {
 
 #[cfg(test)]
 mod tests {
-    use directory::ServerId;
-
     use super::*;
 
     #[test]
@@ -142,7 +162,7 @@ mod tests {
         let upgrade = health::Upgrade::among(
             [ServerId(1)].into_iter(),
             &Default::default(),
-            directory::GroupVersion::V1,
+            directory::GroupVersion::V3,
         );
         let said = describe(&upgrade);
         assert!(

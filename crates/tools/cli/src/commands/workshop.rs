@@ -237,10 +237,7 @@ impl Replacements {
             workshop: self.workshop.clone(),
             since_ms: self.since,
         };
-        let mut listed = match group.ask(|server| server.replacements(&query)) {
-            Err(error) if is_not_finalised(&error) => Vec::new(),
-            listed => listed?,
-        };
+        let mut listed = group.ask(|server| server.replacements(&query))?;
         listed.retain(|it| sessions.is_empty() || sessions.contains(&it.id.session));
         if self.json {
             for it in &listed {
@@ -310,12 +307,6 @@ fn has_ended(error: &anyhow::Error) -> bool {
             WorkshopRefusal::KeyEnded(_)
         )))
     )
-}
-
-/// Such a group has no workshops.
-fn is_not_finalised(error: &anyhow::Error) -> bool {
-    let refused = error.downcast_ref();
-    matches!(refused, Some(api::Error::Refused(Refusal::NotFinalised)))
 }
 
 fn row(it: &Replacement) -> [String; 5] {

@@ -128,6 +128,13 @@ impl Group {
 
     /// Any one server's copy may be behind, or of another history.
     pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
+        let latest = self.latest_directory_of_any_version()?;
+        check_is_migrated(&latest)?;
+        Ok(latest)
+    }
+
+    /// For what an operator may need before a migration.
+    pub fn latest_directory_of_any_version(&mut self) -> anyhow::Result<PublicDirectory> {
         let first = self.ask(Client::directory)?;
         let others = self.directories(&first.layout.in_service());
         Ok(belief::latest(first, others))
@@ -514,4 +521,12 @@ fn at_once<'s, T: Send>(
         let calls = calls.into_iter();
         Vec::from_iter(calls.map(|it| it.join().expect("a call does not panic")))
     })
+}
+
+/// Servers of releases 0.1.0 and 0.2.0 would carry out only part of some commands. An empty server knows nothing of this.
+pub fn check_is_migrated(seen: &PublicDirectory) -> Result<(), api::Refusal> {
+    match seen.group_version.needs_migration() && seen.version > 0 {
+        true => Err(api::Refusal::NotMigrated),
+        false => Ok(()),
+    }
 }

@@ -15,6 +15,10 @@ use crate::text;
 
 impl Overview {
     pub(super) fn advise(&self) -> Vec<String> {
+        // Its logs are idle on purpose, so the usual advice about them would do harm.
+        if self.upgrade.group_version.needs_migration() {
+            return super::upgrade_steps(&self.upgrade);
+        }
         let reasons = BTreeSet::from_iter(self.doubts.iter().map(|doubt| doubt.reason));
         let mut advice =
             Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
@@ -533,6 +537,9 @@ pub fn ailment(health: Health) -> Option<&'static str> {
         }
         Health::SlowDisk => "is slow: its disk takes far longer to write than its peers' disks",
         Health::SlowCpu => "is slow: it is starved of CPU, or keeps being frozen",
+        Health::NotFinalised => {
+            "has a disk or a founding file from release 0.1.0 or 0.2.0, and does nothing until it hears of `wrenfield upgrade --finalise`"
+        }
         Health::Stopping => "is stopping",
         Health::Draining => "is draining",
         Health::Removed => "has been removed, and can be stopped",

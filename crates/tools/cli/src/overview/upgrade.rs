@@ -17,6 +17,9 @@ pub fn upgrade_steps(upgrade: &Upgrade) -> Vec<String> {
             )
         }));
     }
+    if upgrade.group_version.needs_migration() {
+        return migration_steps(upgrade, outdated, named(&upgrade.silent));
+    }
     let replace = outdated.map(|servers| {
         format!(
             "The previous release runs on {servers}. To upgrade, install wrenfield {release} on one server at a time, \
@@ -35,4 +38,29 @@ pub fn upgrade_steps(upgrade: &Upgrade) -> Vec<String> {
             .into()
     });
     [replace, find, finalise].into_iter().flatten().collect()
+}
+
+fn migration_steps(
+    upgrade: &Upgrade,
+    outdated: Option<String>,
+    silent: Option<String>,
+) -> Vec<String> {
+    let (version, release) = (upgrade.group_version, env!("CARGO_PKG_VERSION"));
+    let replace = outdated.map(|servers| {
+        format!(
+            "An earlier release runs on {servers}. A group on {version} cannot be upgraded one server at a time. Stop \
+             every old server, and start wrenfield {release} on its disk. Or go back, by starting the old release on all."
+        )
+    });
+    let find = silent.map(|servers| {
+        format!(
+            "The upgrade cannot be finalised while it is not known which release runs on {servers}. Start wrenfield \
+             {release} there, or name any that is lost with `--without`."
+        )
+    });
+    let finalise = format!(
+        "Servers of wrenfield {release} acknowledge and answer nothing on {version}. Once no other release runs, run \
+         `wrenfield upgrade --finalise`, after which no server can go back."
+    );
+    replace.into_iter().chain(find).chain([finalise]).collect()
 }

@@ -251,7 +251,7 @@ fn the_previous_release_refuses_every_limited_certificate_and_new_role() {
     wait_until("it to be ready", || up.stdout().contains("ready"));
     for flags in ["reader acme --expires 1d", "workshop leeds", "sender jobs"] {
         let refusal = shell.refuse(&format!("credential issue {flags}"));
-        assert_mentions(&refusal, &["finalised"]);
+        assert_mentions(&refusal, &["upgrade --finalise"]);
     }
 
     // As if from a copy of the root's folder that took the upgrade for finalised.

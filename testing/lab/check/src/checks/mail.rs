@@ -86,7 +86,7 @@ pub(super) fn check(context: &RunContext, findings: &mut Findings) {
         judge.conclude();
     }
     // Only a driver that has founded the group sends any.
-    let were_due = context.founded && !context.notes.contains(&Note::NoMail);
+    let were_due = context.founded;
     if let Some(mail) = context
         .workload
         .mail

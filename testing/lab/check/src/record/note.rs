@@ -48,8 +48,6 @@ pub enum Note {
         vehicle: u32,
         what: super::Mail,
     },
-    /// The workload's commands were left out, since the group stays on a release that has none.
-    NoMail,
     /// How far a driver fell short of its vehicles, beyond the lag of their reports: the longest that it put off a
     /// backlog's packet or a hello, and the datagrams that its router had no time for.
     Strain {

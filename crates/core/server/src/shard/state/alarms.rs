@@ -105,15 +105,9 @@ impl State {
         flagged.if_any()
     }
 
-    /// The record of a new alarm, for a log on `version`. An earlier one's [`Raised::heard_by`] stays, so that the gap covers
+    /// The record of a new alarm. An earlier one's [`Raised::heard_by`] stays, so that the gap covers
     /// both losses. It is kept apart if a declared loss lies between them, which would seem to explain the new one too.
-    pub fn new_alarm(
-        &self,
-        session: SessionId,
-        alarm: Alarm,
-        heard_by: GroupTime,
-        version: GroupVersion,
-    ) -> Raised {
+    pub fn new_alarm(&self, session: SessionId, alarm: Alarm, heard_by: GroupTime) -> Raised {
         let (declared, earlier) = (self.last_declared_loss(), self.alarms.listed.get(&session));
         let alike = earlier.filter(|it| (it.heard_by < declared) == (heard_by < declared));
         let heard_by = alike.map_or(heard_by, |it| it.heard_by.min(heard_by));
@@ -121,7 +115,7 @@ impl State {
         Raised {
             alarm,
             heard_by,
-            first_heard_by: first.filter(|it| *it < heard_by && version >= GroupVersion::V3),
+            first_heard_by: first.filter(|it| *it < heard_by),
         }
     }
 
@@ -201,7 +195,7 @@ mod tests {
             acknowledged,
             raised,
         };
-        let raised = state.new_alarm(SessionId(session), alarm, heard_by, GroupVersion::V3);
+        let raised = state.new_alarm(SessionId(session), alarm, heard_by);
         Arc::make_mut(&mut state.alarms).raise(SessionId(session), raised);
     }
 
@@ -245,7 +239,7 @@ mod tests {
             raised: WallTime(20_000),
         };
         for heard_by in [2_000, 9_000, 12_000].map(GroupTime) {
-            let raised = state.new_alarm(van, alarm, heard_by, GroupVersion::V3);
+            let raised = state.new_alarm(van, alarm, heard_by);
             Arc::make_mut(&mut state.alarms).raise(van, raised);
             state.unknown = vec![super::super::Unknown::exactly(
                 GroupTime(5_000)..GroupTime(6_000),

@@ -6,7 +6,6 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::GroupVersion;
 use keys::GroupTime;
 use wire::ShardId;
 
@@ -141,12 +140,8 @@ impl Memtable {
 
     /// Each flush saves the sessions that it has changed, on all five replicas. So a shard with very many that report
     /// flushes less often, up to half as often, which costs it that much more memory.
-    pub fn extra_eighths(&self, version: GroupVersion) -> u8 {
-        let sessions = match version {
-            // Its files have no room for a base, so every session is saved.
-            GroupVersion::V1 => self.session_snapshot().len(),
-            _ => self.session_snapshot().last_changed(),
-        };
+    pub fn extra_eighths(&self) -> u8 {
+        let sessions = self.session_snapshot().last_changed();
         let eighths = sessions * FLUSH_BYTES_A_SESSION / (self.flush_at_bytes / 8).max(1);
         eighths.clamp(8, 16) as u8 - 8
     }
@@ -277,7 +272,7 @@ mod tests {
             });
             flush.make(|_| Ok::<_, ()>(())).unwrap();
             memtable.release(flushes);
-            memtable.extra_eighths(GroupVersion::V2)
+            memtable.extra_eighths()
         });
         assert_eq!(eighths, [8, 4, 0]);
     }

@@ -71,7 +71,7 @@ impl State {
     /// clocks being mended, so the span then runs on to the date that they would now give that entry.
     pub(super) fn end_lost_spans(&mut self, is_step: bool) {
         let date = self.calendar.date_of(self.time);
-        // Replicas of the previous release do move it, and all must come to the same state.
+        // Release 0.1.0 did move it, and its logs must replay as they did there.
         let may_shrink = is_step && self.ledger.version < GroupVersion::V2;
         for span in &mut self.unknown {
             if !span.has_ended() || may_shrink && span.overrun.contains(&date) {
@@ -189,7 +189,7 @@ impl State {
     /// Those that a child cannot tell from the ledger and the calendar, which it inherits.
     pub fn spans_for_a_child(&self) -> Vec<Unknown> {
         let mut spans = self.unknown.clone();
-        // The previous release would have readers of the feed skip what is before a span that has only dates.
+        // Release 0.1.0 had readers of the feed skip what is before a span that has only dates.
         if self.ledger.version >= GroupVersion::V2 {
             spans.extend(self.spans_before_recoveries());
         }
@@ -402,6 +402,41 @@ mod tests {
 
         let doubtful = Vec::from_iter(state.calendar.unmeasured_blackouts());
         assert_eq!(doubtful, [&(GroupTime(20)..GroupTime(30))]);
+    }
+
+    /// Bug 455. This is the state of a child that was split off on group version 1, and so has only its parent's cuts.
+    #[test]
+    fn a_child_that_was_handed_no_spans_asks_the_parent_that_had_the_recovery() {
+        let (van, between) = (SessionId(1), |from, until| {
+            GroupTime(from)..GroupTime(until)
+        });
+        let mut parent = State::new(ShardId(0));
+        let (count, history) = (1, 0);
+        parent.timeline.end = GroupTime(100);
+        apply(&mut parent, 100, 100, []);
+        apply(
+            &mut parent,
+            200,
+            200,
+            [Command::UnsafeRecovery { count, history }],
+        );
+        parent.timeline.end = GroupTime(300);
+        let mut child = State::new(ShardId(0));
+        child.inherited_until = GroupTime(300);
+        child.stage = super::super::Stage::Open {
+            bucket: directory::Bucket::whole(van.prefix()),
+            parent: Some(ShardId(0)),
+        };
+        assert_eq!(child.parent_with_lost_spans(between(150, 160)), None);
+
+        child.manifest = parent.manifest.clone();
+        assert_eq!(
+            child.parent_with_lost_spans(between(150, 160)),
+            Some(ShardId(0))
+        );
+        assert_eq!(child.parent_with_lost_spans(between(300, 400)), None);
+        let is_lost = |from| (parent.lost_in_a_recovery(van, between(from, from + 10))).is_some();
+        assert_eq!([50, 150, 250].map(is_lost), [false, true, false]);
     }
 
     /// Its first leader begins an era of its own, and then joins the group's.

@@ -1,6 +1,5 @@
 //! How a leader raises and clears [alarms](crate::shard::state::alarms).
 
-use directory::GroupVersion;
 use types::Alarm;
 use wire::{Position, SessionId};
 
@@ -22,29 +21,26 @@ impl Leader {
         view: &LeaderView<'_>,
     ) {
         let position = session.position;
-        if position.lacks_some_of(acknowledged) && self.ledger.version >= GroupVersion::V2 {
+        if position.lacks_some_of(acknowledged) {
             let alarm = Alarm {
                 found: position.next,
                 acknowledged: acknowledged.next,
                 raised: view.date,
             };
-            let raised = view
-                .state
-                .new_alarm(id, alarm, session.heard_by(), self.ledger.version);
+            let raised = view.state.new_alarm(id, alarm, session.heard_by());
             self.command(Command::RaiseAlarm(id, raised), view);
             // The table learns of it from the backup.
             self.back_up_soon();
         }
     }
 
-    /// The caller's directory is on version 2, so a log that is not yet soon will be, and the call is repeated.
     pub(super) fn clear_alarms(
         &mut self,
         session: Option<SessionId>,
         view: &LeaderView<'_>,
     ) -> Option<Reply> {
         let is_ours = session.is_none_or(|it| self.stage.accepts(it));
-        (is_ours && self.ledger.version >= GroupVersion::V2).then(|| {
+        is_ours.then(|| {
             self.command(Command::ClearAlarms(session), view);
             self.back_up_soon();
             Reply::Done

@@ -45,11 +45,7 @@ impl Leader {
                 }
             }
             Call::ClearAlarms(session) => return self.clear_alarms(session, view),
-            // The caller's directory is on version 2, so this log soon will be, and the call is repeated.
-            Call::AtShard(ref request)
-                if let ShardRequest::Workshop(request) = &**request
-                    && self.ledger.version >= GroupVersion::V2 =>
-            {
+            Call::AtShard(ref request) if let ShardRequest::Workshop(request) = &**request => {
                 let answer = self.serve_workshop(request, view);
                 let answer = answer.map(|it| it.map(ShardAnswer::Replacements));
                 return Some(
@@ -63,11 +59,6 @@ impl Leader {
             }
             Call::Mail(ref request) => return self.serve_mail(request, view, cx),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
-            Call::Erase { mail_before, .. }
-                if mail_before > WallTime(0) && self.ledger.version < GroupVersion::V3 =>
-            {
-                return None;
-            }
             Call::Erase {
                 session,
                 below,
@@ -103,9 +94,7 @@ impl Leader {
             return;
         }
         for replacement in record.replacements.iter().filter(|it| it.session == id) {
-            if self.ledger.version >= GroupVersion::V2 {
-                self.restate_replacement(replacement, view);
-            }
+            self.restate_replacement(replacement, view);
         }
         let owed = Owed::by(&self.session(id, view), record, Witness::Backup);
         if let Some(key) = record.public_key {

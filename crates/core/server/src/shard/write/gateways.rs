@@ -106,8 +106,7 @@ impl Leader {
             return PartOutcome::NOT_NOW;
         }
         // None of the reports that a gateway finds at its first call is its own, whatever it has sent that never came.
-        if last_writer == 0 && session.position.next > 0 && self.ledger.version >= GroupVersion::V3
-        {
+        if last_writer == 0 && session.position.next > 0 {
             stop = Some(Stop::before_any_report(&session));
         }
         if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
@@ -227,8 +226,7 @@ impl Leader {
     ) {
         if let Some(key) = session.public_key
             && session.writer() != 0
-            && (self.ledger.version >= GroupVersion::V4
-                || self.ledger.version >= GroupVersion::V3 && session.tenure().is_some())
+            && (self.ledger.version >= GroupVersion::V4 || session.tenure().is_some())
         {
             // A gateway that has saved nothing since its last stop may still hold a part from before that.
             let (last, position) = (self.mail.stops().of(id, key), session.position);

@@ -111,11 +111,9 @@ impl Leader {
             self.end_tickets(cx.directory().latest_key(), self.ledger.era, cx);
             let history = cx.directory().history();
             self.command(Command::UnsafeRecovery { count, history }, view);
-            if self.ledger.version >= directory::GroupVersion::V3 {
-                let (steps, since) = (&cx.directory().clock_steps, view.state.whole_until());
-                for dates in view.state.unseen_dates(steps, since, view.time) {
-                    self.command(Command::LoseDates(dates), view);
-                }
+            let (steps, since) = (&cx.directory().clock_steps, view.state.whole_until());
+            for dates in view.state.unseen_dates(steps, since, view.time) {
+                self.command(Command::LoseDates(dates), view);
             }
             self.hold_all_mail(view.time, view.date);
         }

@@ -412,9 +412,6 @@ impl Leader {
             return Verdict::Revoked;
         } else if !session.is_on(generation) || !session.has_numbers_for(new.into()) {
             return Verdict::Superseded;
-        } else if self.ledger.version < directory::GroupVersion::V2 && reports.has_makings() {
-            // It is about to learn what the vehicle's welcome said.
-            return Verdict::NO_LEADER;
         } else if view.out_of_space && new > 0 {
             return Verdict::DiskFull;
         } else if let Some(wait) = self.meter.wait(id, view.now).filter(|_| new > 0) {

@@ -105,8 +105,6 @@ impl Add {
             Some(server) => find_server(&authority.plan().members_in_service()?, server)?,
             None => {
                 let (server, new_site) = self.describe(authority.plan())?;
-                let has_zones = directory.group_version >= directory::GroupVersion::V2;
-                ensure!(self.zone.is_none() || has_zones, api::Refusal::NotFinalised);
                 let new = server.addresses();
                 super::take_removals(&mut authority, &group, |it| {
                     it.addresses.api == new.api || it.addresses.peers == new.peers

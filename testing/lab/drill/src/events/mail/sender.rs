@@ -11,8 +11,7 @@ use api::{
     Client, Identity,
     commands::{Action, Command, CommandStatus, Commands, Signer},
 };
-use check::record::{Mail, Note, Standing, Time, digest};
-use directory::GroupVersion;
+use check::record::{Mail, Standing, Time, digest};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Post, id_of, number_of};
@@ -42,7 +41,7 @@ pub(super) fn send_all(post: &Post) -> anyhow::Result<()> {
     thread::scope(|scope| {
         let sending = scope.spawn(|| {
             share_out(mail.commands, |command| {
-                clock.sleep_until(mail.from + mail.gap * command);
+                clock.sleep_until(mail.gap * command);
                 sender.send(command)
             })
         });
@@ -86,23 +85,9 @@ fn any_server<'a>(post: &Post<'a>) -> Option<&'a crate::group::Server> {
 }
 
 impl<'a> Sender<'a> {
-    /// A group that begins on the previous release has none until its upgrade is finalised.
     fn issue(post: &'a Post<'a>) -> anyhow::Result<Option<Self>> {
-        let (group, will_finalise) = (post.stage.group, !post.mail.from.is_zero());
-        post.stage.clock.sleep_until(post.mail.from);
-        let seen = persist(post, || {
-            let server = any_server(post)?;
-            let has_commands = server
-                .api
-                .with_timeout(TIMEOUT)
-                .directory()
-                .ok()?
-                .group_version
-                >= GroupVersion::V2;
-            (has_commands || !will_finalise).then_some((server, has_commands))
-        });
-        let Some((server, true)) = seen else {
-            seen.inspect(|_| post.stage.logbook.note(Note::NoMail));
+        let group = post.stage.group;
+        let Some(server) = persist(post, || any_server(post)) else {
             return Ok(None);
         };
         let folder = group.scratch.dir().join("sender");

@@ -53,9 +53,8 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> Option<Reply> {
-        let is_ready = self.ledger.version >= GroupVersion::V2;
         let mut own = request.vehicles();
-        if !is_ready || own.len() > MAX_VEHICLES_IN_A_CALL {
+        if own.len() > MAX_VEHICLES_IN_A_CALL {
             return None;
         }
         own.retain(|it| self.stage.accepts(*it));
@@ -264,12 +263,9 @@ impl Leader {
             let may_have_arrived = true;
             self.take_step(session, newest, Step::Hold { may_have_arrived }, view);
         }
-        let can_overtake = match may_have_been_lost {
-            true => GroupVersion::V4,
-            false => GroupVersion::V3,
-        };
+        let can_overtake = !may_have_been_lost || self.ledger.version >= GroupVersion::V4;
         for batch in outdated {
-            let step = match batch == newest && self.ledger.version >= can_overtake {
+            let step = match batch == newest && can_overtake {
                 true => Step::Overtake(()),
                 false => Step::End(State::Replaced),
             };

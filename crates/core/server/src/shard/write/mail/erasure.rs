@@ -1,6 +1,6 @@
 //! What an erasure does to a vehicle's mailbox.
 
-use directory::{Erasure, ErasureScope, GroupVersion, LogId, Phase};
+use directory::{Erasure, ErasureScope, LogId, Phase};
 use keys::WallTime;
 use wire::SessionId;
 
@@ -25,10 +25,6 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> WallTime {
-        if self.ledger.version < GroupVersion::V3 {
-            self.erase_mail(session, MailBound::ALL, view, cx);
-            return WallTime(0);
-        }
         let is_anew = given == Erasure::NO_MAIL_ANEW;
         let given = if is_anew { ONLY_A_PURGE } else { given };
         let (erasures, known) = (&view.state.manifest.erasures, self.session(session, view));
@@ -107,8 +103,7 @@ impl Leader {
     /// The [`directory::Erasure::mail_before`] that has the mail's bytes purged, or 0 if they need no new erasure.
     pub fn mail_to_purge(&self, new_date: Option<WallTime>, needs_a_purge: bool) -> WallTime {
         let date = new_date.or(needs_a_purge.then_some(ONLY_A_PURGE));
-        date.filter(|_| self.ledger.version >= GroupVersion::V3)
-            .unwrap_or_default()
+        date.unwrap_or_default()
     }
 
     /// Whether it has closed, and has pending letters that the session's child may have yet to copy.

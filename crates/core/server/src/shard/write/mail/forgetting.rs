@@ -34,9 +34,7 @@ impl Leader {
         for (letter, batch) in self.mail.boxes.letters(session) {
             if !letter.is_pending() && self.is_old(session, letter, batch, view) {
                 changes.push(Change::Step(session, letter.batch, Step::Forget));
-                if self.ledger.version >= GroupVersion::V3 {
-                    changes.extend(self.marks_for(session, letter, batch, view));
-                }
+                changes.extend(self.marks_for(session, letter, batch, view));
             }
         }
         if !changes.is_empty() {
@@ -60,14 +58,12 @@ impl Leader {
         sender: Option<&str>,
         view: &LeaderView<'_>,
     ) {
-        if self.ledger.version >= GroupVersion::V3 {
-            let (until, fate) = (
-                later(view.date, MAX_LIFE + MAX_CLOCK_LEAD),
-                Fate::barred_by(sender),
-            );
-            self.note_unlisted(session, view);
-            self.change_mail(Change::Spend(session, Spent { id, until, fate }), view);
-        }
+        let (until, fate) = (
+            later(view.date, MAX_LIFE + MAX_CLOCK_LEAD),
+            Fate::barred_by(sender),
+        );
+        self.note_unlisted(session, view);
+        self.change_mail(Change::Spend(session, Spent { id, until, fate }), view);
     }
 
     fn is_short_of_room(&self) -> bool {
