@@ -28,7 +28,6 @@ info:
     `revoke`, `erase` and `replaceKey` act at once. But if the shard has a store, they are done only when that has the change,
     so that it would survive a return to snapshots. They wait up to 3 s for that, or not at all with `Prefer: wait=0`.
     After that they give 503 with the refusal `NotBackedUp`, which means that the change is in force but not yet safe.
-    Until an upgrade from release 0.1.0 is finalised, they do not wait for the store, and `confirm` is refused.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ certificate: [] }]
 
@@ -70,7 +69,7 @@ paths:
         if a vehicle of another name has those bits. The name then takes its next choice of id: the first with bit 24, bit 25 or both flipped.
       parameters:
         - { name: dry_run, in: query, description: "Register nothing, and only refuse if any vehicle has one of the names.", schema: { type: boolean } }
-        - { name: check_blocks, in: query, description: "Register nothing, and only refuse, with `Blocked`, if any session was revoked before the group knew its vehicle. It needs a finalised upgrade.", schema: { type: boolean } }
+        - { name: check_blocks, in: query, description: "Register nothing, and only refuse, with `Blocked`, if any session was revoked before the group knew its vehicle.", schema: { type: boolean } }
         - { name: over_revoked, in: query, description: "For an admin. Let them have names that revoked sessions have.", schema: { type: boolean } }
       requestBody:
         required: true
@@ -279,7 +278,7 @@ paths:
                     format: int64
                     description: Every report acknowledged before the call lies before this position. Null if you are far behind, or the shard has split.
                   history_starts_ms: { type: integer, format: int64, description: The date up to which reports have expired. It is 0 if none has. }
-                  kept_from_ms: { type: integer, format: int64, description: "That point as a position, like `read_until_ms`. It is absent if none has expired, and before group version 3." }
+                  kept_from_ms: { type: integer, format: int64, description: "That point as a position, like `read_until_ms`. It is absent if none has expired." }
                   alarms: { type: integer, format: int64, description: How many of the shard's vehicles say that it has lost reports. A limited reader is told only of its own that have reports in the page. It is left out if none does. }
                   perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
                   follows_loss_ms: *follows_loss
@@ -420,9 +419,6 @@ paths:
     get:
       operationId: directory
       summary: Sites, members, placement, the key schedule, retention and the quota, as this server knows them
-      description: |
-        A reader that sends `wrenfield-timeout-ms`, but neither `user-agent` nor `wrenfield-group-version`, is taken for the
-        client of release 0.1.0. It is not given sites' zones, nor the records of later roles and of limited credentials.
       responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
 
   /v1/replicas:
@@ -916,7 +912,7 @@ paths:
               properties:
                 below: { type: integer, format: int64, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                commands_before_ms: { type: integer, format: int64, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is not taken for a repeat of a call from before a blackout. It needs group version 3." }
+                commands_before_ms: { type: integer, format: int64, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is not taken for a repeat of a call from before a blackout." }
       responses: *command
 
   /v1/sessions/{session}/purge:
@@ -954,7 +950,7 @@ paths:
     post:
       operationId: declareWiped
       summary: Say that a removed server's disk, or a store that the group has left, has been wiped
-      description: It takes one of the `leftovers` in `/v1/directory` off that list, and ignores any other. It needs group version 2.
+      description: It takes one of the `leftovers` in `/v1/directory` off that list, and ignores any other.
       requestBody:
         required: true
         content:
@@ -964,7 +960,7 @@ paths:
                 - { type: object, required: [server], properties: { server: { type: integer, format: int32 } } }
                 - { type: object, required: [store], properties: { store: { type: string } } }
                 - { const: earlier_stores }
-                - { type: object, required: [earlier_disks], properties: { earlier_disks: { type: "null" } }, description: "Clears `has_earlier_disks`. It needs group version 3." }
+                - { type: object, required: [earlier_disks], properties: { earlier_disks: { type: "null" } }, description: "Clears `has_earlier_disks`." }
       responses: *command
 
   /v1/flush:

@@ -8,19 +8,34 @@ mod walk;
 
 use std::{collections::BTreeMap, env, fmt::Write, fs, path::Path};
 
-use serde::{Serialize, de::DeserializeOwned};
+use directory::GroupVersion;
+use serde::{Deserialize, Serialize};
 use walk::Places;
 
 /// Most random values of a large type break one of its rules, and are thrown away.
 const ATTEMPTS: usize = 200_000;
 
-/// Checks `T` against `golden/NAME.txt` in the crate under test.
-///
-/// With `WRENFIELD_MAKE_GOLDEN=1`, a file that is missing is made first. Do that only for a release.
-pub fn check<T: Serialize + DeserializeOwned>(name: &str) {
-    let path = Path::new("golden").join(format!("{name}.txt"));
+/// It may borrow from its bytes, which are leaked for that.
+pub trait Value: Serialize + Deserialize<'static> {}
+
+impl<T: Serialize + Deserialize<'static>> Value for T {}
+
+/// Checks `T` against the bytes of release 0.1.0 in `golden/NAME.txt`, and then against those of 0.3.0.
+pub fn check<T: Value>(name: &str) {
+    check_file::<T>(Path::new("golden"), name);
+    check_since_v3::<T>(name);
+}
+
+/// Checks `T` against `golden/0.3.0/NAME.txt` in the crate under test, in that release's group version.
+pub fn check_since_v3<T: Value>(name: &str) {
+    GroupVersion::V3.scope(|| check_file::<T>(Path::new("golden/0.3.0"), name));
+}
+
+/// With `WRENFIELD_MAKE_GOLDEN=1`, a file that is missing is made first. Do that only with a release's own code.
+fn check_file<T: Value>(folder: &Path, name: &str) {
+    let path = folder.join(format!("{name}.txt"));
     if !path.exists() && env::var_os("WRENFIELD_MAKE_GOLDEN").is_some() {
-        fs::create_dir_all("golden").expect("the crate's folder can be written");
+        fs::create_dir_all(folder).expect("the crate's folder can be written");
         fs::write(&path, make::<T>()).expect("the crate's folder can be written");
     }
     let file = fs::read_to_string(&path).map_err(|error| error.to_string());
@@ -30,7 +45,7 @@ pub fn check<T: Serialize + DeserializeOwned>(name: &str) {
     }
 }
 
-fn make<T: Serialize + DeserializeOwned>() -> String {
+fn make<T: Value>() -> String {
     let (mut file, mut places) = (String::new(), Places::new());
     for bytes in walk::invent::<T>().take(ATTEMPTS).flatten() {
         let mut with_it = Places::new();
@@ -47,7 +62,7 @@ fn make<T: Serialize + DeserializeOwned>() -> String {
     file
 }
 
-fn compare<T: Serialize + DeserializeOwned>(file: &str) -> Result<(), String> {
+fn compare<T: Value>(file: &str) -> Result<(), String> {
     let mut places = Places::new();
     for (number, line) in (1..).zip(file.lines()) {
         if !line.contains(' ') {
@@ -67,9 +82,9 @@ fn compare<T: Serialize + DeserializeOwned>(file: &str) -> Result<(), String> {
     }
 }
 
-fn read<T: Serialize + DeserializeOwned>(bytes: &[u8], places: &mut Places) -> Result<(), String> {
+fn read<T: Value>(bytes: &[u8], places: &mut Places) -> Result<(), String> {
     let unreadable = |error| format!("the value no longer decodes: {error}");
-    let value: T = postcard::from_bytes(bytes).map_err(unreadable)?;
+    let value: T = postcard::from_bytes(bytes.to_vec().leak()).map_err(unreadable)?;
     if postcard::to_stdvec(&value).ok().as_deref() != Some(bytes) {
         return Err("the value now encodes as other bytes".to_owned());
     }
@@ -83,8 +98,6 @@ fn named(places: Places) -> BTreeMap<String, String> {
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
 
     /// What `compare` says of this definition, against a file that was made from `Entry { Idle, Moved { x, y } }`.

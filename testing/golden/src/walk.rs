@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, iter, mem, ops::Range};
 use postcard::{Error, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{
-    Serialize,
-    de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor},
-};
+use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 type Name = &'static str;
@@ -22,7 +19,7 @@ const LENGTHS: [Range<usize>; 5] = [0..3, 32..33, 64..65, 4..5, 8..9];
 const TEXTS: [&str; 2] = ["x.reader.wrenfield", "v1-0-12"];
 
 /// Encodings of random values, each `None` if the type refused it.
-pub fn invent<T: Serialize + DeserializeOwned>() -> impl Iterator<Item = Option<Vec<u8>>> {
+pub fn invent<T: crate::Value>() -> impl Iterator<Item = Option<Vec<u8>>> {
     let mut walk = Walk::new(Source::Random(Box::new(ChaCha8Rng::seed_from_u64(0))));
     iter::repeat_with(move || {
         let value = T::deserialize(&mut walk);
@@ -33,7 +30,7 @@ pub fn invent<T: Serialize + DeserializeOwned>() -> impl Iterator<Item = Option<
     })
 }
 
-pub fn trace<T: DeserializeOwned>(bytes: &[u8], places: &mut Places) -> Result<()> {
+pub fn trace<T: crate::Value>(bytes: &[u8], places: &mut Places) -> Result<()> {
     T::deserialize(&mut Walk::new(Source::Encoded(bytes, places))).map(drop)
 }
 
@@ -73,6 +70,26 @@ impl<'a> Walk<'a> {
             Source::Encoded(bytes, _) => (value, *bytes) = postcard::take_from_bytes(bytes)?,
         }
         self.note();
+        Ok(value)
+    }
+
+    fn bytes(&mut self) -> Result<Vec<u8>> {
+        self.take(|rng| rng.random::<[u8; 3]>().to_vec())
+    }
+
+    /// Leaves no trace of an element that takes no bytes, such as one that a later version has added to a variant.
+    fn element<R>(&mut self, walk: impl FnOnce(&mut Self) -> Result<R>) -> Result<R> {
+        let place = self.place;
+        let before = match &self.source {
+            Source::Encoded(rest, places) => places.get(&place).map(|it| (rest.len(), *it)),
+            Source::Random(_) => None,
+        };
+        let value = self.at(place, walk)?;
+        if let Source::Encoded(rest, places) = &mut self.source
+            && let Some((_, digest)) = before.filter(|it| it.0 == rest.len())
+        {
+            places.insert(place, digest);
+        }
         Ok(value)
     }
 
@@ -143,8 +160,8 @@ impl<'de> de::Deserializer<'de> for &mut Walk<'_> {
             let text = walk.pick(&TEXTS);
             visitor.visit_string(walk.take(|_| text.to_owned())?)
         },
-        deserialize_bytes() => walk.deserialize_byte_buf(visitor),
-        deserialize_byte_buf() => visitor.visit_byte_buf(walk.take(|rng| rng.random::<[u8; 3]>().to_vec())?),
+        deserialize_bytes() => visitor.visit_borrowed_bytes(walk.bytes()?.leak()),
+        deserialize_byte_buf() => visitor.visit_byte_buf(walk.bytes()?),
         deserialize_option() => match walk.take(|rng| rng.random())? {
             true => visitor.visit_some(walk),
             false => visitor.visit_none(),
@@ -188,7 +205,10 @@ impl<'de> de::SeqAccess<'de> for Items<'_, '_> {
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        let read = |place| self.1.at(place, |walk| seed.deserialize(walk));
+        let read = |place| match place == self.1.place {
+            true => self.1.element(|walk| seed.deserialize(walk)),
+            false => self.1.at(place, |walk| seed.deserialize(walk)),
+        };
         self.0.next().map(read).transpose()
     }
 }

@@ -1,9 +1,9 @@
-//! What the last release stored, or sends to its peers, still means the same.
+//! What earlier releases stored, or the last one sends to its peers, still means the same.
 
-use directory::{Erasures, LogId, Provenance};
+use directory::{Bootstrapped, Erasures, LogId, Provenance, RestoredAs};
 
 use crate::{
-    Backup, Checkpoint, Proofs, SavedDirectory,
+    Backup, Checkpoint, InitialVoters, Proofs, SavedDirectory,
     messages::{Header, Message},
     shard::state::{Command, State},
 };
@@ -11,6 +11,7 @@ use crate::{
 #[test]
 fn a_directory_keeps_its_format() {
     golden::check::<SavedDirectory>("directory");
+    golden::check_since_v3::<(RestoredAs, Bootstrapped, InitialVoters)>("statements");
 }
 
 #[test]
@@ -26,10 +27,12 @@ fn backups_and_proofs_keep_their_formats() {
     golden::check::<Backup<()>>("backup");
     golden::check::<Provenance>("provenance");
     golden::check::<Proofs>("proofs");
+    golden::check_since_v3::<crate::Footprint>("footprint");
 }
 
 #[test]
 fn frames_keep_their_formats() {
     golden::check::<Header>("header");
     golden::check::<Message>("message");
+    golden::check_since_v3::<crate::messages::Forwarded<'static>>("forwarded");
 }

@@ -184,4 +184,9 @@ mod tests {
         assert_eq!(days_unused(&[(0, 8), (1, 5)]), [3]);
         assert!(days_unused(&[(0, 8)]).is_empty());
     }
+
+    #[test]
+    fn a_backups_file_keeps_its_format() {
+        golden::check_since_v3::<Stored>("stored-backup");
+    }
 }

@@ -48,3 +48,13 @@ impl Excerpts {
         Self { lengths, entries }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn their_list_keeps_its_format() {
+        golden::check_since_v3::<Excerpts>("excerpts");
+    }
+}

@@ -205,3 +205,13 @@ fn is_to_be_rewritten(
     tracing::error!(file = %path.display(), "a checkpoint is written again ({why})");
     Ok(true)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_keeps_its_format() {
+        golden::check_since_v3::<Saved>("checkpoint-file");
+    }
+}

@@ -169,3 +169,13 @@ impl OvertakenLogs {
             .with_extension(EXTENSION)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_keeps_its_format() {
+        golden::check_since_v3::<Contents>("overtaken");
+    }
+}
