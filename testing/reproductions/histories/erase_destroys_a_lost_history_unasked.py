@@ -17,7 +17,7 @@ left, lost = [4, 5], [1, 2, 3]
 group.kill(*left)
 sent = send(group, "van", secrets(20))
 until(lambda: files_with(sent, group.lake), 120, "archiving")
-time.sleep(8)
+group.await_backups()
 group.kill(*lost)
 group.start(*left)
 time.sleep(5)

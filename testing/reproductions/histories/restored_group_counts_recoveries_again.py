@@ -74,7 +74,7 @@ kept, erased = [], []
 def report_and_archive():
     kept.extend(send(keeper, 20)), erased.extend(send(leaver, 20))
     until(lambda: files_with(kept, group.lake) and files_with(erased, group.lake), 90, "archiving")
-    time.sleep(8)
+    group.await_backups()
 
 
 lose_three(report_and_archive)

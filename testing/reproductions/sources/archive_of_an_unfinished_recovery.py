@@ -18,10 +18,10 @@ for name, lines in sent.items():
 group.must("compact")
 group.kill(4, 5)
 wait_for("archiving", lambda: not any(pieces_in(f"{group.data(it)}/shards/*") for it in group.servers))
-time.sleep(8)  # For the backup.
+group.await_backups()
 destroy(group, 1, 2, 3)
 group.start(4, 5)
-time.sleep(3)
+group.await_answers(4, 5)
 if not CONTROL:
     recovery, log = begin_unsafe_recovery(group, [1, 2, 3])
     time.sleep(20)
