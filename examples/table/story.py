@@ -90,6 +90,15 @@ def beside(work):
             running.result()
 
 
+@contextmanager
+def without_new_objects():
+    """For steps that only read. The fleet adds objects all the time, and each read takes longer for
+    those that came during the last. On a slow store that grows exponentially."""
+    run("archive", "set", STORE, "--after", "1h", "--unprotected")
+    yield
+    run("archive", "set", STORE, "--after", "1s", "--unprotected")
+
+
 def kill_keepers(stop, keep=f"{KEEP_S}s"):
     """Most die in their first round, which has the most to do. Two are often alive at once.
 
@@ -251,19 +260,22 @@ def no_reader_gives_erased_reports():
     print("before any purge, no reader gives an erased report")
 
 
-def erased_reports_leave_every_version():
+def erase_and_purge():
     """This keeper would keep old versions for a day, so only the purge can make it let go."""
-    session, before = session_of("leaver"), DeltaTable(table).version()
     assert has("leaver", range(300))
     run("erase", "leaver", "--yes")
     with beside(lambda stop: kill_keepers(stop, keep="1day")):
         row = ("leaver", True, 300)
         wait_until("it is marked", lambda: row in vehicles().select("name", "revoked", "erased_below").rows())
         wait_until("it is left out", lambda: has("leaver", []))
-        no_reader_gives_erased_reports()
+        with without_new_objects():
+            no_reader_gives_erased_reports()
         purging.set()
         run("erase", "leaver", "--now", "--yes")
     purging.clear()
+
+
+def no_object_has_erased_reports(session, before):
     for path in objects():
         with suppress(FileNotFoundError), files.open_input_file(f"{group}/{path}") as file:
             assert session not in polars.read_parquet(file.read())["session"], path
@@ -290,11 +302,14 @@ with beside(read_all_the_time):
         it_says_when_a_late_report_was_made()
         wait_until("its first version has gone", lambda: f"_delta_log/{0:020}.json" not in stored())
 
-    erased_reports_leave_every_version()
-    run("table", STORE, "--once")
-    filters_skip_files()
-    the_guide_is_right()
-    other_writers_are_refused()
+    leaver, before_the_erasure = session_of("leaver"), DeltaTable(table).version()
+    erase_and_purge()
+    with without_new_objects():
+        no_object_has_erased_reports(leaver, before_the_erasure)
+        run("table", STORE, "--once")
+        filters_skip_files()
+        the_guide_is_right()
+        other_writers_are_refused()
 
     # With no keeper, the table falls behind and stays whole. The sweep deletes only what it does not have.
     before, held, rows = objects(), paths_in(), with_duckdb(table, *EVERYTHING).height
