@@ -45,7 +45,7 @@ pub struct Erasure {
 }
 
 impl Erasure {
-    /// As a call's date for mail, it means no letter, and says that the call repeats none from before a blackout.
+    /// As a call's date for mail, it means no letter, and says that the call repeats no other.
     pub const NO_MAIL_ANEW: WallTime = WallTime(2);
 
     pub fn is_of_mail(&self) -> bool {
@@ -71,6 +71,14 @@ pub struct Asked {
     /// If it was for all the vehicle's reports, this is the shard's last cut. Those of any history that came before it
     /// are meant too, whatever their numbers. Otherwise it is 0. See also [`Asked::WITHOUT_A_CUT`].
     pub all_before: GroupTime,
+    /// The call's date for mail, which with `below` names the call. It is 0 if the call had none, and `None` if the
+    /// shard was not yet on group version 4.
+    #[serde(
+        default,
+        with = "crate::since_v4",
+        skip_serializing_if = "crate::since_v4::is_left_out"
+    )]
+    pub dated: Option<WallTime>,
 }
 
 /// Which reports of other histories an erasure is for.
@@ -88,6 +96,13 @@ impl Asked {
     /// Stands for the last cut in a closed root that came whole through an unsafe recovery. That may have forgotten a split
     /// of its descendants, and the root looks after those shards' folders. No report has an earlier position.
     pub const WITHOUT_A_CUT: GroupTime = GroupTime(1);
+
+    /// Whether a call with these two bounds is this one again. No clock decides that. If either lacks a date, the
+    /// number must do, since to take a repeat for a new call destroys later reports.
+    pub fn is_repeated_by(&self, below: u64, dated: WallTime) -> bool {
+        let has_its_date = dated == WallTime(0) || self.dated.is_none_or(|it| it == dated);
+        self.below == below && has_its_date && dated != Erasure::NO_MAIL_ANEW
+    }
 
     /// Whether such a root was asked for every report of a shard that ended in `stretch`.
     pub fn means_all_from(&self, stretch: Stretch) -> bool {
@@ -172,6 +187,16 @@ impl Erasures {
     pub fn of(&self, session: SessionId) -> impl Iterator<Item = &Erasure> {
         let known = self.all()[..self.count_through(session) as usize].iter();
         known.filter(move |it| it.session == session)
+    }
+
+    /// Whether `erasure`, of this list or another history's, came of a call that had been made here before, and takes no
+    /// more. It then means only its numbers, however late it came.
+    pub fn has_first_call_of(&self, erasure: &Erasure) -> bool {
+        let Asked { below, dated, .. } = erasure.asked;
+        let mut earlier = self.of(erasure.session).take_while(|it| *it != erasure);
+        dated.is_some_and(|dated| {
+            earlier.any(|it| it.asked.is_repeated_by(below, dated) && it.below >= erasure.below)
+        })
     }
 
     /// The erasure that a call with these two bounds made when it first came.
@@ -269,6 +294,7 @@ impl Erasures {
         for erasure in &mut Arc::make_mut(&mut self.list).all {
             erasure.asked = Asked {
                 below: erasure.below,
+                dated: erasure.asked.dated,
                 ..Asked::default()
             };
         }
@@ -531,6 +557,7 @@ mod tests {
             below: 2,
             at: GroupTime(at),
             all_before: GroupTime(all_before),
+            dated: None,
         };
         let rehearsed = asked(1, 10, 30);
         let included = [5, 20, 40].map(|at| rehearsed.includes(&asked(0, 0, at)));

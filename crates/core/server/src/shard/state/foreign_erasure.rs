@@ -86,8 +86,12 @@ impl ForeignErasure {
             } else {
                 it.at
             };
+            let is_a_repeat = [theirs, ours]
+                .iter()
+                .any(|side| side.manifest.erasures.has_first_call_of(&it));
             let reach = match parted_at.filter(|parted| may_be_later && *parted <= it.at) {
                 None => Reach::OnlyItsNumbers,
+                Some(_) if is_a_repeat => Reach::OnlyItsNumbers,
                 Some(_) if it.below >= count(it.session) && !is_closed => Reach::All,
                 // Even if it was asked for all, a restore must not take a shared report that it spared.
                 Some(parted) => Reach::AllIfWholeAt(parted),

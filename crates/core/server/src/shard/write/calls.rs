@@ -223,6 +223,7 @@ impl Leader {
                 all_before: last_cut
                     .filter(|_| scope == ErasureScope::All)
                     .unwrap_or_default(),
+                dated: (self.ledger.version >= GroupVersion::V4).then_some(mail_before),
             },
         };
         let below = below.min(saved);
@@ -251,7 +252,11 @@ impl Leader {
 
     /// The lost entries may have said that the bytes were gone, so it is purged at once.
     pub fn repeat_erasure(&mut self, erasure: &Erasure, view: &LeaderView<'_>, cx: &Context) {
-        let (session, asked, manifest) = (erasure.session, erasure.asked, &view.state.manifest);
+        let (session, mut asked, manifest) = (erasure.session, erasure.asked, &view.state.manifest);
+        // The lost entries may have raised the version too.
+        asked
+            .dated
+            .take_if(|_| self.ledger.version < GroupVersion::V4);
         // All the mail of a log that lacks it came before it, whatever dates the recovery has given that.
         let known = (manifest.erasures).first_of_mail(session, asked.below, erasure.mail_before);
         let lacks_its_date = erasure.is_of_mail() && known.is_none();

@@ -26,6 +26,8 @@ impl Leader {
         cx: &Context,
     ) -> WallTime {
         let is_anew = given == Erasure::NO_MAIL_ANEW;
+        let is_a_repeat = (view.state.manifest.erasures.of(session))
+            .any(|it| it.asked.is_repeated_by(below, given));
         let given = if is_anew { ONLY_A_PURGE } else { given };
         let (erasures, known) = (&view.state.manifest.erasures, self.session(session, view));
         let first = match given {
@@ -57,22 +59,17 @@ impl Leader {
             && (bound.before > ONLY_A_PURGE
                 || is_new
                 || !erasures.of(session).any(|it| it.is_of_mail()));
-        // Nothing else would show that its repeat is one.
-        let needs_a_record = given == WallTime(0) && is_its_own && !is_new;
-        // The disks may have gone back in a blackout, and a restore must then know that it meant the other side's reports.
-        let blackout = view.state.last_possible_fork();
-        let may_mean_a_fork = is_its_own
-            && (scope == ErasureScope::All || below >= known.position.next)
-            && blackout.is_some_and(|blackout| {
-                // A repeat must spare those. The first call's date may be unrecorded, but was not taken since the blackout.
-                let since = view.state.calendar.date_of(blackout.end)..=view.date;
-                let may_be_a_repeat = !is_anew
-                    && !since.contains(&given)
-                    && erasures.of(session).any(|it| it.asked.below == below);
-                !may_be_a_repeat && erasures.of(session).all(|it| it.at < blackout.end)
-            });
-        let is_first = first.is_none()
-            && (has_erased_any || is_worth_a_purge || needs_a_record || may_mean_a_fork && !is_new);
+        // A call for everything is logged once, even if it finds nothing. Its repeats are known by that, and if the disks
+        // have gone back, it tells a restore that the other side's reports were meant.
+        let needs_a_record = match given {
+            _ if is_new || !is_its_own => false,
+            // It has no repeats, so it matters only after a blackout.
+            _ if is_anew => (view.state.last_possible_fork())
+                .is_some_and(|blackout| erasures.of(session).all(|it| it.at < blackout.end)),
+            WallTime(0) => first.is_none(),
+            _ => first.is_none() && !is_a_repeat && scope == ErasureScope::All,
+        };
+        let is_first = needs_a_record || first.is_none() && (has_erased_any || is_worth_a_purge);
         self.mail_to_purge(is_first.then_some(bound.before), has_erased_any)
     }
 
