@@ -912,7 +912,34 @@ paths:
               properties:
                 below: { type: integer, format: int64, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
-                commands_before_ms: { type: integer, format: int64, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is not taken for a repeat of a call from before a blackout." }
+                commands_before_ms: { type: integer, format: int64, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is never taken for a repeat. After a return to snapshots, a repeat spares the other side's later reports, and any other call for all the reports takes them. A call with no value repeats any with its `below`, and so does any call if the first was made before group version 4." }
+      responses: *command
+
+  /v1/sessions/{session}/endings:
+    post:
+      operationId: describeEndings
+      summary: What the group has ended of a vehicle, as a line for the operator's list
+      description: >-
+        It changes nothing, and needs group version 4. With no archive, a revocation, a new key or an erasure is only as safe as a report.
+        To make it outlast an unsafe recovery or a restore, add this answer to the list that `wrenfield --endings` names, or run `wrenfield confirm`.
+      parameters:
+        - $ref: "#/components/parameters/session"
+      responses:
+        "200":
+          description: Keep it as it is, on one line.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/shards/{shard}/endings:
+    post:
+      operationId: repeatEndings
+      summary: Hand part of that list to a shard that awaits it after an unsafe recovery
+      description: Use `wrenfield unsafe-recover`. Any other shard ignores it.
+      parameters:
+        - { name: shard, in: path, required: true, schema: { type: integer, format: int64 } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object } } }
       responses: *command
 
   /v1/sessions/{session}/purge:

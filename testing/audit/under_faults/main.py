@@ -94,6 +94,8 @@ def main():
             ],
             {
                 **os.environ,
+                # The operator's list would make up for any ending that a backup or a disk fails to carry.
+                "WRENFIELD_ENDINGS": "/dev/null",
                 "IN_NAMESPACES": "1",
                 "AWS_ACCESS_KEY_ID": "test",
                 "AWS_SECRET_ACCESS_KEY": "test",

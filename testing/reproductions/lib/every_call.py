@@ -91,6 +91,8 @@ def about_vehicles(group, name, sessions, shard, cursors):
         Call("PUT /v1/sessions/{session}/key", sessions["rekeyed"], key),
         Call("POST /v1/sessions/{session}/revoke", sessions["revoked"]),
         Call("POST /v1/sessions/{session}/confirm", van),
+        Call("POST /v1/sessions/{session}/endings", van),
+        Call("POST /v1/shards/{shard}/endings", shard, {"recovery": 0, "endings": []}),
         Call("DELETE /v1/sessions/{session}/alarm", van),
         Call("POST /v1/sessions/{session}/erase", sessions["erased"], {"below": 0, "all": True}),
         Call("POST /v1/sessions/{session}/purge", sessions["erased"]),

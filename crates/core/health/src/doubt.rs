@@ -65,6 +65,8 @@ pub enum Reason {
     Overloaded,
     /// The shard has moved on to a series of keys that has yet to be handed out.
     SeriesUnminted,
+    /// An unsafe recovery has yet to give it the operator's list of endings.
+    AwaitsEndings,
     ProbeFailed,
     /// Its parent has closed, and it has yet to get all its sessions.
     Importing,

@@ -80,6 +80,7 @@ fn has_its_place_in_a_split(role: Role, seen: &LogStatus) -> Shown {
         // An added root that awaits the root key has no vehicles, and holds up nothing.
         (Role::Ready, Some(ShardStage::Open), _) => Ok(()),
         (Role::Ready, ..) => Err(Reason::Splitting),
+        (Role::Closed, ..) if seen.awaits_endings => Err(Reason::AwaitsEndings),
         // It must still commit, to repair its history and let it expire, and a root to grant nonces.
         (Role::Closed, _, Some(evidence)) if evidence.probe_refusal.is_none() => {
             passed(evidence.probe, Reason::ProbeFailed)
@@ -91,6 +92,7 @@ fn has_its_place_in_a_split(role: Role, seen: &LogStatus) -> Shown {
 fn takes_reports(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
     let is_importing = matches!(seen.stage, Some(ShardStage::Importing { .. }));
     require(!is_importing, Reason::Importing)?;
+    require(!seen.awaits_endings, Reason::AwaitsEndings)?;
     require(!seen.out_of_space, Reason::OutOfSpace)?;
     require(
         evidence.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS,

@@ -11,6 +11,7 @@ mod found;
 mod join;
 pub mod left_behind;
 mod line;
+mod listed_endings;
 mod other_histories;
 mod parting;
 mod records;
@@ -33,6 +34,7 @@ pub use self::{
     dated_erasure::DatedErasure,
     found::Found,
     line::Line,
+    listed_endings::take_listed_endings,
     other_histories::{EarlierCounts, PartToRead, keep_the_present_history, sessions_to_revoke},
     records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},

@@ -7,6 +7,7 @@
 mod alarms;
 mod counters;
 mod credit;
+mod ending;
 mod evidence;
 mod feed;
 mod gateway;
@@ -31,6 +32,7 @@ mod workshop;
 pub use alarms::{Alarm, AlarmStatus};
 pub use counters::{Counters, Dropped};
 pub use credit::{BULK_LAG, CATCHING_UP_LAG, Credit};
+pub use ending::{Ending, Erased};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, Flagged, LoggedReport, PartlyRead, ReportKey,

@@ -2,9 +2,11 @@
 //!
 //! A shard that no longer has one of the sessions says so, and its caller tries again once the directory shows the split.
 
+use directory::{GroupVersion, since_v4};
 use serde::{Deserialize, Serialize};
+use wire::SessionId;
 
-use crate::{GatewayBatch, ListedReplacement, PartOutcome, WorkshopRequest};
+use crate::{Ending, GatewayBatch, ListedReplacement, PartOutcome, WorkshopRequest};
 
 /// For one shard's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +15,16 @@ pub enum ShardRequest {
     Workshop(WorkshopRequest),
     /// Reports to save.
     Gateway(GatewayBatch),
+    /// What it has ended of this session.
+    EndingOf(#[serde(serialize_with = "since_v4::variant")] SessionId),
+    /// Part of the operator's list, for a shard that [awaits it](directory::Layout::awaits_listed_endings).
+    RepeatEndings {
+        /// The count of unsafe recoveries.
+        #[serde(serialize_with = "since_v4::variant")]
+        recovery: u8,
+        /// None marks the end of the list.
+        endings: Vec<Ending>,
+    },
 }
 
 /// It is given only once all that it tells of has committed.
@@ -22,6 +34,20 @@ pub enum ShardAnswer {
     Replacements(Vec<ListedReplacement>),
     /// For [`ShardRequest::Gateway`], in the order of its parts.
     Parts(Vec<PartOutcome>),
+    /// For [`ShardRequest::EndingOf`].
+    Ending(#[serde(serialize_with = "since_v4::variant")] Box<Ending>),
+    /// For [`ShardRequest::RepeatEndings`]: whether that is done, or must be asked again.
+    Repeated(#[serde(serialize_with = "since_v4::variant")] bool),
+}
+
+impl ShardRequest {
+    /// The group version from which every server can read it.
+    pub fn needs(&self) -> GroupVersion {
+        match self {
+            Self::EndingOf(_) | Self::RepeatEndings { .. } => GroupVersion::V4,
+            _ => GroupVersion::V3,
+        }
+    }
 }
 
 impl ShardAnswer {

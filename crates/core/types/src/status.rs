@@ -187,6 +187,9 @@ pub struct LogStatus {
     /// What is in its vehicles' mailboxes, while it is open.
     #[serde(default, with = "directory::since_v2::hint")]
     pub commands: crate::mail::Totals,
+    /// After an unsafe recovery, it serves nobody until it has had the operator's list of endings.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub awaits_endings: bool,
 }
 
 /// A vehicle that is sending although it is revoked or over its quota.

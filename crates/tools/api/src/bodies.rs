@@ -323,6 +323,16 @@ pub struct Erase {
     pub commands_before_ms: Option<WallTime>,
 }
 
+/// Part of an operator's list of endings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListedEndings {
+    /// The count of unsafe recoveries, with the one that this follows.
+    pub recovery: u8,
+    /// None marks the end of the list.
+    pub endings: Vec<crate::Ending>,
+}
+
 /// What one server has left of the shards that it once held.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WipedLog {

@@ -507,6 +507,23 @@ impl Client {
         self.call(request.json(erase))
     }
 
+    /// What the group has ended of a session, for an operator's list. It needs group version 4.
+    pub fn ending_of(&self, session: SessionId) -> Result<crate::Ending, Error> {
+        self.call(self.request(Method::POST, &format!("sessions/{session}/endings")))
+    }
+
+    /// Hands part of that list back to a shard that awaits it after an unsafe recovery.
+    pub fn repeat_endings(
+        &self,
+        shard: wire::ShardId,
+        listed: &crate::ListedEndings,
+    ) -> Result<Progress, Error> {
+        self.call(
+            self.request(Method::POST, &format!("shards/{shard}/endings"))
+                .json(listed),
+        )
+    }
+
     /// Done once the session's revocations, erasures and new keys would survive a return to snapshots.
     pub fn confirm(&self, session: SessionId) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, &format!("sessions/{session}/confirm")))

@@ -30,9 +30,9 @@ mod version_fields;
 pub mod workshop;
 
 pub use bodies::{
-    BlockQuery, Compact, Erase, FreshRekey, NewRoot, NewServer, Page, Problem, Progress,
-    PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
-    Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
+    BlockQuery, Compact, Erase, FreshRekey, ListedEndings, NewRoot, NewServer, Page, Problem,
+    Progress, PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery,
+    Replicas, Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
 pub use client::{Client, NO_WAIT_HEADER, TIMEOUT_HEADER, VERSION_HEADER};
 pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
@@ -44,9 +44,9 @@ pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport, Check,
-    Cursor, Departure, Dropped, ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus,
-    InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal,
-    Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
+    Cursor, Departure, Dropped, Ending, ErasureStatus, FeedPage, Gap, GroupStatus, Health,
+    HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed,
+    Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
     WorkshopRefusal,
 };
 

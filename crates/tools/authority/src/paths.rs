@@ -12,6 +12,7 @@
 //! admin/ reader/  credentials for the API
 //! credentials/    those issued later
 //! revocations.json  lets whoever has it revoke any of them, without the root key
+//! endings.jsonl   the revocations, replaced keys and erasures of vehicles that were ordered from here
 //! vehicles/<name>/
 //! replacing/      a note of each `enroll --replace` that has not finished
 //! ```
@@ -23,7 +24,7 @@ use directory::{Directory, Identity, Member, Region, ServerId};
 use wire::SessionId;
 
 use crate::{
-    Error, Name, Plan,
+    EndingList, Error, Name, Plan,
     enroller::PublicCredentials,
     files,
     ledger::{About, Ledger},
@@ -37,11 +38,37 @@ pub(crate) const DATA_DIR: &str = "data";
 #[derive(Clone, Debug)]
 pub struct Paths {
     dir: PathBuf,
+    endings: Option<PathBuf>,
 }
 
 impl Paths {
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into() }
+        Self {
+            dir: dir.into(),
+            endings: None,
+        }
+    }
+
+    /// The list of endings is then in `file`, if there is one.
+    #[must_use]
+    pub fn with_endings_in(self, file: Option<PathBuf>) -> Self {
+        Self {
+            endings: file,
+            ..self
+        }
+    }
+
+    /// The same list, if that was named, beside another tree.
+    #[must_use]
+    pub fn moved_to(&self, dir: &Path) -> Self {
+        Self::new(dir).with_endings_in(self.endings.clone())
+    }
+
+    pub fn endings(&self) -> EndingList {
+        EndingList {
+            file: (self.endings.clone()).unwrap_or_else(|| self.dir.join("endings.jsonl")),
+            is_named: self.endings.is_some(),
+        }
     }
 
     pub fn dir(&self) -> &Path {

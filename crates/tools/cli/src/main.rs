@@ -13,6 +13,7 @@ mod consent;
 mod cursor_file;
 mod delivery;
 mod earlier_versions;
+mod endings;
 mod escape;
 mod group;
 mod harm;
@@ -73,6 +74,15 @@ struct Arguments {
         display_order = 100
     )]
     dir: PathBuf,
+    /// The list of vehicles' revocations, replaced keys and erasures, which a recovery or a restore repeats [default: endings.jsonl in the directory]
+    #[arg(
+        long,
+        global = true,
+        env = "WRENFIELD_ENDINGS",
+        value_name = "FILE",
+        display_order = 101
+    )]
+    endings: Option<PathBuf>,
     #[command(subcommand)]
     command: commands::Command,
 }
@@ -80,9 +90,13 @@ struct Arguments {
 fn main() -> ExitCode {
     // A broken invariant on any thread stops the server.
     daemon::abort_on_panic();
-    let Arguments { dir, command } = Arguments::parse();
+    let Arguments {
+        dir,
+        endings,
+        command,
+    } = Arguments::parse();
     let outcome = command
-        .run(&Paths::new(dir))
+        .run(&Paths::new(dir).with_endings_in(endings))
         .and_then(|code| match printing::failure() {
             Some(error) => anyhow::bail!(
                 "the command was carried out, but its output could not be written: {error}"

@@ -1,4 +1,4 @@
-//! Revocations, erasures and new keys that are in force, and that the store is not yet known to have.
+//! Revocations, erasures and new keys that are in force, and that the operator's list and the store are not yet known to have.
 
 use std::{
     collections::BTreeSet,
@@ -22,6 +22,9 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A command puts all of its changes in force before it waits for any, so a store that hangs holds none up.
 #[derive(Default)]
 pub struct Unconfirmed {
+    /// Those that the list must have.
+    changed: BTreeSet<SessionId>,
+    /// Those that the store must.
     sessions: BTreeSet<SessionId>,
     /// Whether the directory's list of blocked names must have them too.
     are_blocked: bool,
@@ -29,8 +32,10 @@ pub struct Unconfirmed {
 
 impl FromIterator<SessionId> for Unconfirmed {
     fn from_iter<T: IntoIterator<Item = SessionId>>(sessions: T) -> Self {
+        let sessions = BTreeSet::from_iter(sessions);
         Self {
-            sessions: sessions.into_iter().collect(),
+            changed: sessions.clone(),
+            sessions,
             are_blocked: false,
         }
     }
@@ -44,7 +49,7 @@ impl Unconfirmed {
         session: SessionId,
         call: impl FnOnce(&Client) -> Result<Progress, api::Error>,
     ) -> Result<Progress, api::Error> {
-        match call(&server.without_awaiting_backups()) {
+        let answer = match call(&server.without_awaiting_backups()) {
             Err(api::Error::Refused(Refusal::NotBackedUp(_))) => {
                 self.sessions.insert(session);
                 Ok(Progress {
@@ -52,7 +57,8 @@ impl Unconfirmed {
                 })
             }
             answer => answer,
-        }
+        };
+        answer.inspect(|_| _ = self.changed.insert(session))
     }
 
     pub fn revoke(&mut self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
@@ -103,6 +109,9 @@ impl Unconfirmed {
         change: &str,
         next_step: &str,
     ) -> anyhow::Result<()> {
+        if let Err(why) = crate::endings::note(group, &self.changed) {
+            bail!("{change} is in force, but is not on record here: {why}. {next_step}");
+        }
         self.sessions.iter().try_for_each(|&session| {
             let delay = || group.ask(|server| self.delay(server, session));
             await_store(timeout, delay, change, next_step)

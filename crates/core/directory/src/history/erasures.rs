@@ -48,6 +48,14 @@ impl Erasure {
     /// As a call's date for mail, it means no letter, and says that the call repeats no other.
     pub const NO_MAIL_ANEW: WallTime = WallTime(2);
 
+    /// A repeat is as old as what it repeats.
+    pub fn first_asked_at(&self) -> GroupTime {
+        match self.asked.at {
+            GroupTime(0) => self.at,
+            at => at,
+        }
+    }
+
     pub fn is_of_mail(&self) -> bool {
         self.mail_before > WallTime(0)
     }

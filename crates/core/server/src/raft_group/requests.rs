@@ -85,6 +85,7 @@ impl RaftGroup {
             turned_away: Vec::new(),
             alarms: Default::default(),
             commands: Default::default(),
+            awaits_endings: false,
             seen_by,
             replica,
             stage: None,

@@ -167,6 +167,11 @@ fn plan_as_listed(
                 logs,
             ))
         }
+        Request::AtShard(_, ref request)
+            if gossip.directory().group_version() < request.needs() =>
+        {
+            Err(Refusal::NotFinalised)
+        }
         Request::AtShard(shard, request) => match layout.shards.contains_key(&shard) {
             true => Ok((Call::AtShard(request), [LogId::Shard(shard)].into())),
             false => Err(Refusal::Unavailable(LogId::Shard(shard))),

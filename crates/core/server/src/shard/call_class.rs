@@ -19,6 +19,8 @@ pub(super) struct Class {
 pub(super) enum Subject {
     /// A shard answers these even before it opens, so that it can be repaired and moved.
     History,
+    /// It brings the endings that the shard owes, which even a short log can take.
+    Endings,
     /// It gives out nothing of a vehicle's, and changes no key.
     Upkeep,
     /// It puts back keys that the shard has lost.
@@ -96,6 +98,8 @@ fn classify(call: &Call) -> (Subject, OnceClosed) {
             Request::Follow { .. } => (VehiclesOrReaders, Stays),
         },
         Call::AtShard(request) => match &**request {
+            ShardRequest::EndingOf(_) => (Upkeep, Retried),
+            ShardRequest::RepeatEndings { .. } => (Subject::Endings, Stays),
             ShardRequest::Gateway(_) => (Reports, Retried),
             ShardRequest::Workshop(request) => match request {
                 // A root goes on counting after it has closed.

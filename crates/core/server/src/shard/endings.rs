@@ -1,4 +1,5 @@
-//! After an unsafe recovery, repeats the revocations, replaced keys and erasures that the shard's backup has.
+//! After an unsafe recovery, repeats the revocations, replaced keys and erasures that the shard's backup has, and
+//! then awaits any in [the operator's list](super::listed_endings).
 //!
 //! The entries that were lost may have had some. Until they are back the shard *owes* them, and then:
 //!
@@ -41,6 +42,9 @@ pub(super) struct Replay {
     found: Option<Vec<Endings>>,
     /// Why the last attempt to read that failed.
     pub obstacle: Option<String>,
+    /// All the rest is done.
+    pub awaits_the_list: bool,
+    pub has_the_list: bool,
 }
 
 impl Replay {
@@ -167,7 +171,8 @@ impl Shard {
                     && adoptions.is_empty()
                     && !may_fit_later;
             }
-            if is_done {
+            replay.awaits_the_list = is_done && cx.layout().awaits_listed_endings(shard);
+            if is_done && (!replay.awaits_the_list || replay.has_the_list) {
                 // Every server that saw a step of the clocks may be lost.
                 let mut lists = vec![directory.clock_steps.clone()];
                 (found.iter()).for_each(|it| it.clock_steps.add_to(&mut lists));

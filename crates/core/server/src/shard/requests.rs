@@ -124,6 +124,20 @@ impl Shard {
                 leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
             }
+            Call::AtShard(ref request)
+                if let ShardRequest::RepeatEndings { recovery, endings } = &**request =>
+            {
+                self.take_listed_endings((*recovery, endings), (requester, id), replica, cx, rpc);
+                return Ok(());
+            }
+            Call::AtShard(ref request) if let ShardRequest::EndingOf(session) = **request => {
+                if let Some(reply) = leader.ending_of(session, &view, cx) {
+                    // A leader that has been deposed may never have seen the change.
+                    leader.command(Command::NoOp, &view);
+                    leader.withhold(requester, ResponseBody::Reply { id, reply });
+                }
+                return Ok(());
+            }
             Call::Export(request) => {
                 self.on_page_request(requester, request, replica, cx, rpc, &mut load.counters);
                 return Ok(());

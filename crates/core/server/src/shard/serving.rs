@@ -52,6 +52,7 @@ impl Serving {
     pub fn takes(self, subject: Subject) -> bool {
         use Subject::{History, Reinstatement, Reports, Upkeep, VehiclesOrReaders};
         match self {
+            _ if subject == Subject::Endings => self.may_draft(),
             Self::NotLeading | Self::AwaitingTheStore | Self::BeginningTheEra | Self::Short => {
                 false
             }

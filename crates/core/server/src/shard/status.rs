@@ -69,6 +69,7 @@ impl Shard {
         status.recent_rekeys =
             Vec::from_iter(ledger.rekeys.iter().rev().take(RECENT_REKEYS).copied());
         status.keys_since = ledger.keys_since;
+        status.awaits_endings = self.replay.awaits_the_list && ledger.owes_endings();
         let view = history_view(&self.state, &self.memtable, replica, cx);
         let archive = self.history.archive_progress(&view);
         status.archive = ArchiveProgress {

@@ -39,5 +39,7 @@ expect! {
     VehiclePage: Answer::Vehicles(it) => it,
     Vec<ListedReplacement>: Answer::OfShard(ShardAnswer::Replacements(it)) => it,
     Vec<PartOutcome>: Answer::OfShard(ShardAnswer::Parts(it)) => it,
+    types::Ending: Answer::OfShard(ShardAnswer::Ending(it)) => *it,
+    bool: Answer::OfShard(ShardAnswer::Repeated(it)) => it,
     mail::Answer: Answer::Mail(it) => it,
 }

@@ -10,6 +10,7 @@ mod commands;
 mod confirmation;
 mod connections;
 mod dated_run;
+mod endings;
 mod failure;
 mod gateways;
 mod inherited_flags;

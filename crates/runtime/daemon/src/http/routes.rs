@@ -15,7 +15,7 @@ use wire::SessionId;
 use super::{
     call::Call,
     caller::{Api, ask, ask_for, look},
-    commands, confirmation,
+    commands, confirmation, endings,
     failure::{Failure, Reply},
     gateways, metrics, reports, scopes,
     session_path::Session,
@@ -176,6 +176,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/sessions/{session}/key", put(sessions::replace_key)),
         ("/v1/sessions/{session}/revoke", post(sessions::revoke)),
         ("/v1/sessions/{session}/erase", post(sessions::erase)),
+        ("/v1/sessions/{session}/endings", post(endings::of_session)),
+        (
+            "/v1/shards/{shard}/endings",
+            post(endings::repeat).layer(DefaultBodyLimit::max(MAX_KEY_RECORDS_BYTES)),
+        ),
         (
             "/v1/sessions/{session}/confirm",
             post(async |api, Session(session)| confirmation::confirm(api, session).await),

@@ -9,12 +9,13 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory, ShardStage};
 use authority::{Authority, Paths};
-use directory::{Identity, Layout, LogId, Phase, ReplicaReports, ServerId};
+use directory::{GroupVersion, Identity, Layout, LogId, Phase, ReplicaReports, ServerId};
 use orders::{Folder, Survey};
 
 use super::membership::note_removal;
 use crate::{
     consent::Consent,
+    endings::{self, Delivery},
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     overview::reports_in,
     survey, text,
@@ -41,6 +42,11 @@ pub struct UnsafeRecovery {
     // journal/losing-three-replicas.md.
     #[arg(long, conflicts_with = "servers")]
     history: bool,
+    /// Abandon nothing, but give the list of endings to the shards that an interrupted run has left waiting for it
+    // It ends a recovery whose command was stopped too soon. Off by default, since a run that is not stopped does that
+    // itself. Turn it on when `status` says so. See journal/one-list-of-endings.md.
+    #[arg(long, conflicts_with_all = ["servers", "history"])]
+    repeat_endings: bool,
     /// Let a shard that is given up begin again from a backup from before the last `rekey --fresh` or `recover`, which a
     /// server that was stolen before then could have forged
     // It keeps a given-up shard's archived reports when its only backup is from before a cure. The gain was not
@@ -64,6 +70,14 @@ impl UnsafeRecovery {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         if self.history {
             return self.give_up_history(paths);
+        }
+        if self.repeat_endings {
+            let mut group = self.target.connect(paths)?;
+            let seen = group.latest_directory()?;
+            let mut delivery = Delivery::new(&paths.endings().of_group(seen.group)?, &seen.layout);
+            group.finish(|server| delivery.advance(server))?;
+            println!("no shard is waiting for the list of endings");
+            return Ok(());
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
@@ -97,7 +111,7 @@ impl UnsafeRecovery {
             &directory,
             &Vec::from_iter(lost.iter().copied()),
         )?;
-        let layout = plan.accepted(self.trust_earlier_backups)?;
+        let mut layout = plan.accepted(self.trust_earlier_backups)?;
         let given_up = match (&emptied[..], &directory.archive) {
             ([], _) => String::new(),
             (logs, archive) => format!(
@@ -143,6 +157,15 @@ impl UnsafeRecovery {
         let replicas = replicas_left(&group, &layout);
         check_for_empty_disks(&mut group, &plan.layout, &replicas)?;
 
+        let listed = paths.endings().of_group(directory.group)?;
+        if layout.unsafe_recoveries.count > directory.layout.unsafe_recoveries.count
+            && directory.group_version >= GroupVersion::V4
+        {
+            let concerned = endings::shards_concerned(&listed, at_stake, &layout);
+            layout.unsafe_recoveries.awaiting_endings.extend(concerned);
+        }
+        let mut delivery = Delivery::new(&listed, &layout);
+
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
             note_removal(paths, *id, &layout)?;
@@ -166,7 +189,8 @@ impl UnsafeRecovery {
         );
         println!(
             "once repair is done, repeat any recent `revoke`, `enroll --replace`, `erase` or `credential revoke`; those \
-             that had reached an archive's backups are repeated for you"
+             that are in {}, or had reached an archive's backups, are repeated for you",
+            paths.endings().file.display()
         );
         if at_stake.contains(&LogId::Control) {
             println!(
@@ -189,10 +213,22 @@ impl UnsafeRecovery {
                  forged that, press Ctrl-C and run this again with --trust-earlier-backups"
             );
         }
+        if !delivery.is_done() {
+            println!(
+                "some shards serve nobody until they have had that list; if you stop this sooner, run `wrenfield unsafe-recover --repeat-endings`"
+            );
+        }
         println!(
             "waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`); if it is slow, see `wrenfield status`"
         );
-        group.finish(|server| server.unsafe_recovery(&unsafe_recovery))?;
+        group.finish(|server| {
+            // This comes first, since it is how a server that has missed the order hears of it.
+            let mut progress = server.unsafe_recovery(&unsafe_recovery)?;
+            let mut waiting = delivery.advance(server)?.waiting_for;
+            waiting.retain(|it| !progress.waiting_for.contains(it));
+            progress.waiting_for.extend(waiting);
+            Ok(progress)
+        })?;
         println!("every replica that they held has been rebuilt elsewhere");
         list_lost_history(&mut group)
     }

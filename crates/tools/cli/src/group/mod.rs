@@ -46,6 +46,8 @@ pub struct Group {
     directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
     /// Set if the credentials are a server's own, which may ask only for status.
     pub as_server: Option<ServerId>,
+    /// Where the endings that are ordered through it are noted. `None` if the operator has no folder.
+    pub endings: Option<authority::EndingList>,
 }
 
 /// Why nothing came of asking, when that may yet change.
@@ -71,6 +73,7 @@ impl Group {
             credentials: credentials.clone(),
             directory: None,
             as_server,
+            endings: None,
         })
     }
 

@@ -114,6 +114,7 @@ impl Target {
         let group = Group::new(&Credentials::load(&self.credentials(paths))?, &addresses)?;
         Ok(Group {
             directory: self.only.is_none().then(Arc::default),
+            endings: Some(paths.endings()).filter(|it| it.is_named || paths.dir().is_dir()),
             ..group
         })
     }

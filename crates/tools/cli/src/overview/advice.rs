@@ -73,6 +73,10 @@ impl Overview {
             Reason::SeriesUnminted => {
                 format!("Waiting for the control group to hand out the latest series of keys: {logs}.")
             }
+            Reason::AwaitsEndings => format!(
+                "Serving nobody until an unsafe recovery has repeated the revocations and erasures in its list: {logs}. If that \
+                 command has stopped, run `wrenfield unsafe-recover --repeat-endings` from the same folder."
+            ),
             Reason::ProbeFailed => format!(
                 "Led, but no probe has been committed for seconds: {logs}. Look at the log of {}, or restart it.",
                 text::servers(&self.leaders_with(reason))

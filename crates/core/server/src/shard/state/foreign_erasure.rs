@@ -80,12 +80,6 @@ impl ForeignErasure {
         };
         let is_closed = theirs.stage.children().is_some();
         let of = |&it: &Erasure| {
-            // A repeat is as old as what it repeats.
-            let at = if it.asked.at > GroupTime(0) {
-                it.asked.at
-            } else {
-                it.at
-            };
             let is_a_repeat = [theirs, ours]
                 .iter()
                 .any(|side| side.manifest.erasures.has_first_call_of(&it));
@@ -96,7 +90,12 @@ impl ForeignErasure {
                 // Even if it was asked for all, a restore must not take a shared report that it spared.
                 Some(parted) => Reach::AllIfWholeAt(parted),
             };
-            let new = Self::new(it, theirs.calendar.date_of(at), reach, ours)?;
+            let new = Self::new(
+                it,
+                theirs.calendar.date_of(it.first_asked_at()),
+                reach,
+                ours,
+            )?;
             let lost_at = cut.map_or(new.lost_at, |it| it.at);
             let shared_until = parted_at.or(cut.map(|it| it.end)).unwrap_or_default();
             let goes_on = is_closed && reach != Reach::OnlyItsNumbers;

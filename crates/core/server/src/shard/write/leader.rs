@@ -540,7 +540,7 @@ impl Leader {
         verdict
     }
 
-    pub(super) fn session(&self, id: SessionId, view: &LeaderView<'_>) -> Session {
+    pub(in crate::shard) fn session(&self, id: SessionId, view: &LeaderView<'_>) -> Session {
         let changing = self.changes.get(id).copied();
         changing
             .or_else(|| view.index.session(id))

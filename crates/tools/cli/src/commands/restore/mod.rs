@@ -75,6 +75,9 @@ pub struct Restore {
     /// --dir is the lost group's, and the new group takes its place there [default --disk: its servers' data directories]
     #[arg(long, conflicts_with_all = ["old_dir", "rehearse"])]
     in_place: bool,
+    /// The lost group's list of endings.
+    #[arg(skip)]
+    endings: Option<authority::EndingList>,
     /// The vehicles that were revoked or given a new key after the sources were made, one name or session id a line. It
     /// is required if only disks have a shard. Give /dev/null if there are none
     #[arg(long, value_name = "FILE")]
@@ -144,7 +147,12 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+    pub fn run(mut self, paths: &Paths) -> anyhow::Result<()> {
+        self.endings = Some(
+            paths
+                .moved_to(self.old_dir.as_deref().unwrap_or(paths.dir()))
+                .endings(),
+        );
         let _lock = unfinished::Lock::take(paths.dir())?;
         match &self.old_dir {
             Some(old_dir) => self.found(old_dir, paths),

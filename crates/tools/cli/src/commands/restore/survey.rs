@@ -147,6 +147,9 @@ impl<'a> Survey<'a> {
             describe_damage(&damaged_files)
         );
         restore::keep_the_present_history(&mut bases, outranked);
+        if let Some(list) = &args.endings {
+            restore::take_listed_endings(&mut bases, &list.of_group(group)?);
+        }
         found.retain(|id, _| bases.contains_key(id));
 
         let mut stores = stores_by_region(&found, sources, &record)?;

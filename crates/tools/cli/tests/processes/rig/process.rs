@@ -104,6 +104,8 @@ impl Shell {
             .env("WRENFIELD_UNPROTECTED_STORE", "1")
             .env("WRENFIELD_NEW_LINES", "1")
             .env("WRENFIELD_ONLY_LEDGER", "1")
+            // The operator's list would make up for any ending that a backup or a disk fails to carry.
+            .env("WRENFIELD_ENDINGS", "/dev/null")
             .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())

@@ -1,0 +1,99 @@
+"""A group has no archive. Two servers are down while one van is revoked and erased, and another is given a new key. The other
+three are then lost, and the operator makes an unsafe recovery from the same folder. All three changes must last.
+A second recovery, with the same list, must spare the key that the van has been given since, and what it has saved.
+
+`interrupted`: the command is killed before it has given its list.
+`restore`: the group is instead restored from copies that were made before the changes."""
+
+import contextlib
+import os
+import subprocess as sp
+import sys
+
+from group import need, verdict
+from restore_rig import wait_for
+from sources_rig import begin_unsafe_recovery, is_acknowledged, tracker
+from survivors_rig import LOST, Survivors
+
+os.environ.pop("WRENFIELD_ENDINGS", None)
+g, faults = Survivors(), []
+
+
+def check(when, refused, **reports):
+    for van, expected in reports.items():
+        if (found := g.query(van, "--skip-lost")) != (expected, 0):
+            faults.append(f"{when}, {van} has {found}")
+    for name, credentials in refused.items():
+        if is_acknowledged(g, credentials, patience=5):
+            faults.append(f"{when}, {name} is served")
+
+
+def begin_and_kill():
+    """Its output goes to a pipe that is full, so it stops at the first line after its order."""
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while os.write(writer, b"."):
+            pass
+    os.set_blocking(writer, True)
+
+    def is_ordered():
+        if not g.commands or g.commands[-1].poll() is not None:
+            g.commands.append(sp.Popen(g.command("unsafe-recover", *LOST, "--yes"), stdout=writer))
+        return g.directory_at(4)["layout"]["unsafe_recoveries"]["count"]
+
+    wait_for("the order", is_ordered, 120)
+    g.commands[-1].kill()
+    os.close(reader)
+
+
+for name in "refitted", "bystander":
+    g.enroll(name)
+    need(g.report(name, ["kept"], patience=60), "an ack")
+ended = {"the revoked van": tracker(g, "van"), "the replaced tracker": tracker(g, "refitted")}
+g.await_health()
+if "restore" in sys.argv:
+    g.take_cold_copy()
+else:
+    g.stop_the_survivors()
+need(g.report("van", ["private-too"], patience=60), "an ack")
+g.must("revoke", "van")
+g.must("erase", "van", "--yes")
+g.must("enroll", "refitted", "--replace")
+
+if "restore" in sys.argv:
+    g.restore_and_tidy(disks=[f"{g.root}/copy{it}" for it in g.copied])
+    check("after the restore", ended, van=[], refitted=["kept"], bystander=["kept"])
+    verdict(bool(faults), "; ".join(faults) or "every ending has lasted")
+
+g.lose_the_others()
+if "interrupted" in sys.argv:
+    begin_and_kill()
+    for site in "s1", "s2", "s3":
+        g.add(site)
+    wait_for("the advice", lambda: "--repeat-endings" in " ".join(g.status().get("advice", [])), 120)
+    if "private" in g.run("query", "van", "--format", "text", "--skip-lost").stdout:
+        faults.append("the erased report is given while the shard waits")
+    g.must("unsafe-recover", "--repeat-endings")
+    g.await_health()
+else:
+    g.recover_unsafely(None)
+check("after the recovery", ended, van=[], refitted=["kept"], bystander=["kept"])
+if not g.report("refitted", ["new"], patience=60):
+    faults.append("the new tracker is refused")
+if faults or "interrupted" in sys.argv:
+    verdict(bool(faults), "; ".join(faults) or "every ending has lasted")
+
+# The van's next report takes the number of one that the list says is erased.
+g.must("--endings", os.devnull, "enroll", "van", "--replace")
+need(g.report("van", ["later"], patience=60), "an ack")
+g.await_health()
+lost = sorted(g.servers)[:3]
+g.power_off(*lost)
+recovery, log = begin_unsafe_recovery(g, lost)
+for site in "s4", "s5", "s1":
+    g.add(site)
+need(recovery.wait(300) == 0, open(log).read())
+check("after a second recovery", ended, van=["later"], refitted=["kept", "new"])
+if not g.report("van", ["last"], patience=60):
+    faults.append("the van's later key is refused")
+verdict(bool(faults), "; ".join(faults) or "every ending has lasted, and has covered nothing later")
