@@ -11,6 +11,8 @@ That missed an old copy of the list, and workshops' keys.
 
 A mark in each session would need no bound, but a session's row has only one spare byte, which cannot tell one history from the next.
 
-**Left.** A key from before the upgrade was finalised has no such note, and fast clocks in the lost history make its keys seem the later. Unless the list decides, the van is then revoked, since the other mistake would let in a thief. `enroll --replace` brings it back.
+**Third fix.** Fast clocks in the lost history made its keys seem the later. A key that was given since the cut which gave that history up now stays, whatever its clocks said.
 
-**Tests.** `histories/restore_takes_a_lost_historys_endings.py disks keys`, also with `old-list`, and `known_issue_1747_...`.
+**Limit.** A key from before the upgrade was finalised has no such note, and nothing else records its order. Unless the list decides, the van is then revoked, since the other mistake would let in a thief. `enroll --replace` brings it back.
+
+**Tests.** `histories/restore_takes_a_lost_historys_endings.py disks keys`, also with `old-list`, and the tests in `other_histories.rs`.

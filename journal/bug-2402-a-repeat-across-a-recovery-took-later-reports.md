@@ -1,6 +1,6 @@
 # Bug 2402: a repeat across a recovery made a restore destroy later reports
 
-Status: partly fixed. It is left of [bug 2341](bug-2341-a-repeated-erasure-took-later-reports.md), and older than its fix. Found by a tester of the latest fixes.
+Status: fixed. It is left of [bug 2341](bug-2341-a-repeated-erasure-took-later-reports.md), and older than its fix. Found by a tester of the latest fixes.
 
 A client erased a van with `all`. The group had an unsafe recovery, the van reported again, and snapshots were taken. The disks went back to them, and the client repeated its call. Both sides served the later report, but a restore from both destroyed it, in 3 runs of 3.
 
@@ -17,4 +17,14 @@ One that leaves a report of its own side, or is a closed shard's, now takes the 
 
 With `unshared`, the later report is from after the snapshots. The repeat then takes all that its own side has, and is logged just as a new call would be, so the restore still destroys the report.
 
-That is open, and the fix above does not help. The log would have to say that the call may be a repeat, as `may_be_a_repeat` works out. That was not built.
+Four fixes had each added a guess at whether a call was a repeat: from its date, from the blackout's, and from what it took. The log could not say, because a shard with no mail dropped the call's date.
+
+**Second fix.** From group version 4, an erasure records the date that its call gave. With `below`, that names the call, and no clock is consulted.
+
+- A shard logs each call for all of a van's reports once, even if it finds nothing.
+- A restore takes an erasure for a repeat if either side had the same call before, and it adds no number. It then means only its numbers. That covers a first call which only the other side has.
+- `wrenfield erase` says that its call is new, so it is logged only if a blackout has come since the van's last erasure. To log each would make every repeat of `erase --now` purge again.
+
+**Cost.** A client's new call that finds nothing costs a purge.
+
+**Limit.** A call with no date, or after a first call from before group version 4, is known only by its `below`. It is taken for a repeat, since the other mistake destroys reports. `wrenfield erase` is never taken for one.

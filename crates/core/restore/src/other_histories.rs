@@ -284,8 +284,12 @@ mod tests {
     }
 
     fn is_revoked(ours: &[u8], lost: &[u8], are_noted: bool) -> bool {
-        let mut bases = Merged::from([(ShardId(0), (backup(ours, are_noted), None))]);
-        take_endings_of(&backup(lost, are_noted), &mut bases);
+        is_revoked_beside(backup(ours, are_noted), &backup(lost, are_noted))
+    }
+
+    fn is_revoked_beside(ours: Backup, lost: &Backup) -> bool {
+        let mut bases = Merged::from([(ShardId(0), (ours, None))]);
+        take_endings_of(lost, &mut bases);
         sessions_to_revoke(bases.values().map(|it| (&it.0, &it.1)), |_| Vec::new()).contains(&VAN)
     }
 
@@ -298,11 +302,33 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the later key is revoked")]
-    fn known_issue_1747_a_later_key_stays_even_if_it_is_from_before_the_upgrade() {
-        assert!(
-            !is_revoked(&[30], &[10, 20], false),
-            "the later key is revoked"
-        );
+    fn a_key_that_was_given_since_the_recovery_stays_though_the_lost_clocks_were_fast() {
+        let is_revoked = |given_at| {
+            let mut ours = backup(&[given_at], true);
+            let mut state = State::at(&ours.checkpoint);
+            let (count, history) = (1, 0);
+            state
+                .ledger
+                .apply(&Command::UnsafeRecovery { count, history });
+            let cut = directory::Cut {
+                flush: 0,
+                settled: 0,
+                end: GroupTime(0),
+                at: GroupTime(25),
+                history,
+                recovery: count,
+                is_inherited: false,
+            };
+            std::sync::Arc::make_mut(&mut state.manifest).cuts.push(cut);
+            ours.checkpoint.state = state.encode();
+            is_revoked_beside(ours, &backup(&[10, 200], true))
+        };
+        assert_eq!([10, 30].map(is_revoked), [true, false]);
+    }
+
+    /// A limit: nothing says which came last, and the other mistake would let in a thief.
+    #[test]
+    fn a_key_from_before_the_upgrade_is_revoked_even_if_it_is_the_later() {
+        assert!(is_revoked(&[30], &[10, 20], false));
     }
 }

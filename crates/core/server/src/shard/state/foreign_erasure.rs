@@ -1,7 +1,7 @@
 //! An erasure that another history of a shard made. Since they parted, the two have given the same numbers to different
 //! reports, so it goes by its date.
 
-use directory::{Asked, Erasure, GroupVersion};
+use directory::{Asked, Cut, Erasure, GroupVersion};
 use keys::{GroupTime, WallTime};
 use types::mail;
 
@@ -39,6 +39,15 @@ pub enum Reach {
     AllIfWholeAt(GroupTime),
 }
 
+impl State {
+    /// The first unsafe recovery that this log has been through, and `other` has not.
+    pub fn cut_that_gave_up(&self, other: &Self) -> Option<&Cut> {
+        let is_later = self.ledger.unsafe_recoveries() > other.ledger.unsafe_recoveries();
+        let mut cuts = self.manifest.cuts.iter().filter(|_| is_later);
+        cuts.find(|it| other.manifest.cuts.iter().all(|its| its.at != it.at))
+    }
+}
+
 impl ForeignErasure {
     /// `None` if `ours` has made or repeated it.
     pub fn new(erasure: Erasure, date: WallTime, reach: Reach, ours: &State) -> Option<Self> {
@@ -70,9 +79,7 @@ impl ForeignErasure {
         parted_at: Option<GroupTime>,
         may_be_later: bool,
     ) -> Vec<Self> {
-        let is_later = ours.ledger.unsafe_recoveries() > theirs.ledger.unsafe_recoveries();
-        let mut cuts = ours.manifest.cuts.iter().filter(|_| is_later);
-        let cut = cuts.find(|it| theirs.manifest.cuts.iter().all(|other| other.at != it.at));
+        let cut = ours.cut_that_gave_up(theirs);
         // Children of two splits have no entry in common, but they have their ancestors' reports.
         let parted_at = match parted_at {
             Some(GroupTime(0)) => theirs.calendar.parting(&ours.calendar).or(parted_at),

@@ -315,8 +315,11 @@ impl Restored {
                 .map_or(0, |it| it.generation.key_replacements());
             match owed.revocation {
                 true if witness == Witness::Lost && theirs.key_serial > given => {
-                    let at = other.ledger.new_keys.last_of(session);
-                    self.outnumbered.push((theirs, at.unwrap_or(other.time)))
+                    let at = other.ledger.new_keys.last_of(session).unwrap_or(other.time);
+                    // Its clocks may have been fast.
+                    let cut = self.state.cut_that_gave_up(other);
+                    self.outnumbered
+                        .push((theirs, cut.map_or(at, |it| it.at.min(at))))
                 }
                 true => ended.push(session),
                 false => {}
