@@ -5,7 +5,7 @@ A second recovery, with the same list, must spare the key that the van has been 
 `interrupted`: the command is killed before it has given its list.
 `restore`: the group is instead restored from copies that were made before the changes."""
 
-import contextlib
+import fcntl
 import os
 import subprocess as sp
 import sys
@@ -29,21 +29,17 @@ def check(when, refused, **reports):
 
 
 def begin_and_kill():
-    """Its output goes to a pipe that is full, so it stops at the first line after its order."""
-    reader, writer = os.pipe2(os.O_NONBLOCK)
-    with contextlib.suppress(BlockingIOError):
-        while os.write(writer, b"."):
-            pass
-    os.set_blocking(writer, True)
-
-    def is_ordered():
-        if not g.commands or g.commands[-1].poll() is not None:
-            g.commands.append(sp.Popen(g.command("unsafe-recover", *LOST, "--yes"), stdout=writer))
-        return g.directory_at(4)["layout"]["unsafe_recoveries"]["count"]
-
-    wait_for("the order", is_ordered, 120)
-    g.commands[-1].kill()
+    """Its pipe has room for one write, so it is held up among the lines that follow its order."""
+    reader, writer = os.pipe2(os.O_DIRECT)
+    fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1)
+    g.commands.append(command := sp.Popen(g.command("unsafe-recover", *LOST, "--yes"), stdout=writer))
+    os.close(writer)
+    while (said := os.read(reader, 4096)) and b"abandoned" not in said:
+        pass
+    command.kill()
+    command.wait()
     os.close(reader)
+    return said
 
 
 for name in "refitted", "bystander":
@@ -67,7 +63,7 @@ if "restore" in sys.argv:
 
 g.lose_the_others()
 if "interrupted" in sys.argv:
-    begin_and_kill()
+    wait_for("the order", begin_and_kill, 120)
     for site in "s1", "s2", "s3":
         g.add(site)
     wait_for("the advice", lambda: "--repeat-endings" in " ".join(g.status().get("advice", [])), 120)

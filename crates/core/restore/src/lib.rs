@@ -183,7 +183,7 @@ pub fn restore(
     // Each shard has already taken those into its mail, by their dates.
     let manifests = backups().filter_map(Backup::manifest);
     let mut foreign = Vec::from_iter(manifests.flat_map(|it| it.erasures.all().to_vec()));
-    foreign.retain(|it| it.asked == ForeignErasure::as_asked(it.below));
+    foreign.retain(|it| it.asked.undated() == ForeignErasure::as_asked(it.below));
     for (id, (mut node, bucket, parent)) in nodes {
         for it in &foreign {
             node.erase_only_reports(it.session, it.below);

@@ -112,6 +112,15 @@ impl Asked {
         self.below == below && has_its_date && dated != Erasure::NO_MAIL_ANEW
     }
 
+    /// Without the name of its call, which says nothing of the reports that it means.
+    #[must_use]
+    pub fn undated(self) -> Self {
+        Self {
+            dated: None,
+            ..self
+        }
+    }
+
     /// Whether such a root was asked for every report of a shard that ended in `stretch`.
     pub fn means_all_from(&self, stretch: Stretch) -> bool {
         self.all_before == Self::WITHOUT_A_CUT && stretch < self.stretch
