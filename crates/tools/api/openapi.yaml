@@ -1049,7 +1049,8 @@ paths:
       responses: *command
     delete:
       operationId: removeServer
-      summary: Declare a server gone for good. It takes effect without a quorum; the wait is for repair
+      summary: Declare a server gone for good. It takes effect at once; the wait is for repair
+      description: While the control group has no leader, this is refused with 503 (`NeedsTheRootKey`). Use `wrenfield remove` then, which adds the root's signature.
       responses: *command
 
   /v1/servers/{id}/drain:

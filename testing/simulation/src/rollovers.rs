@@ -42,6 +42,7 @@ impl World {
         };
         let (signed, _) = records.sign_again(&FolderCopy(self, &self.roster()), &survey, false);
         Ok(Request::FreshRekey {
+            surveyed: None,
             secret,
             signed: Box::new(signed),
             removed: BTreeSet::new(),
@@ -58,6 +59,7 @@ impl World {
             .clone();
         let signed = rollover::retirement(&FolderCopy(self, &self.roster()), &rollovers);
         Ok(Request::FreshRekey {
+            surveyed: None,
             secret: self.curing_series(),
             signed: Box::new(signed.expect("the root has been replaced")),
             removed: BTreeSet::new(),

@@ -39,6 +39,19 @@ impl World {
         Signed::new(statement, self.founding.group, &self.root)
     }
 
+    /// As the command makes it beside the root key.
+    pub fn removal(&self, id: ServerId) -> server::Request {
+        let recovered_in = self.directory().signed.recovered_in();
+        let by_root = Some(
+            self.sign(directory::Removal {
+                server: id,
+                recovered_in,
+            })
+            .into(),
+        );
+        server::Request::Remove { id, by_root }
+    }
+
     /// For a test that is going to take its shard from under it. Call this before it has asked anything.
     pub fn forget_last_reader(&mut self) {
         self.readers.pop();

@@ -76,7 +76,7 @@ fn a_third_removal_from_across_a_partition_stops_the_shards_until_the_loss_is_ac
     cut_off(&mut world, &KEPT[..1], Duration::from_secs(20));
     // Each server allows two, and neither hears what the other was asked.
     for (id, asked) in LOST.into_iter().zip([KEPT[0], KEPT[1], KEPT[1]]) {
-        world.command_once_at(asked, Request::Remove { id });
+        world.command_once_at(asked, world.removal(id));
     }
     LOST.into_iter()
         .for_each(|id| world.inflict(Fault::Remove(id)));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
 use crate::{
-    CredentialList, GroupVersion, Identity, Mandate, PrefixClaims, Restoration, Roots,
+    CredentialList, GroupVersion, Identity, Mandate, PrefixClaims, Restoration, Roots, ServerId,
     UnsafeRecoveries, since_v2,
 };
 
@@ -82,6 +82,18 @@ pub struct Bootstrapped {
 
 impl Statement for Bootstrapped {
     const KIND: &str = "bootstrapped";
+}
+
+/// The root's word that a server is to be removed, though no quorum can vouch for the admin who asks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub server: ServerId,
+    /// As [`Statements::recovered_in`], since a recovery can take a removal back.
+    pub recovered_in: u16,
+}
+
+impl Statement for Removal {
+    const KIND: &str = "removal";
 }
 
 impl Statement for UnsafeRecoveries {
@@ -194,6 +206,13 @@ impl Statements {
         other.mandate.iter().for_each(|it| self.take_mandate(it));
         self.credentials.merge(&other.credentials);
         self.prefixes.merge(&other.prefixes);
+    }
+
+    /// Whether merging `other` would change nothing.
+    pub fn includes(&self, other: &Self) -> bool {
+        let mut both = self.clone();
+        both.merge(other);
+        both == *self
     }
 
     /// Whether they are all from one of `roots`, or from a later root that their rollovers lead to.

@@ -228,6 +228,18 @@ pub enum Refusal {
          old server, start this release on each, and run `wrenfield upgrade --finalise`"
     )]
     NotMigrated,
+    /// A new root's statements replace the old one's, which has this number.
+    #[error(
+        "root {0} has signed more since this command looked at the group, and the roll would undo that. If a thief keeps \
+         signing, give --stolen"
+    )]
+    SignedMeanwhile(#[serde(serialize_with = "directory::since_v4::variant")] u8),
+    /// Only the control group can show that the caller has not been revoked. It is worth retrying.
+    #[error(
+        "this server has not just heard from the control group, so to remove server {0} needs the root key; run \
+         `wrenfield remove` beside the authority's folder"
+    )]
+    NeedsTheRootKey(#[serde(serialize_with = "directory::since_v4::variant")] directory::ServerId),
 }
 
 /// Why the store is not known to have a change.
@@ -270,6 +282,7 @@ impl Refusal {
             Self::Unavailable(_)
                 | Self::NotCurrent
                 | Self::NotMigrated
+                | Self::NeedsTheRootKey(_)
                 | Self::ArchiveUnavailable
                 | Self::NotBackedUp(_)
                 | Self::Overloaded { .. }

@@ -44,6 +44,8 @@ pub enum Request {
         signed: Box<Statements>,
         /// Servers that must never be given the secret.
         removed: BTreeSet<ServerId>,
+        /// What a new root's `signed` was made from. It is refused if the old root has signed more, which it would drop.
+        surveyed: Option<Box<Statements>>,
     },
     /// Likewise, but it also replaces the layout, and turns retention off. A thief may have cut the servers
     /// off from each other, so it should be given to each.
@@ -204,6 +206,8 @@ pub enum Request {
     Remove {
         /// Its id is never used again.
         id: ServerId,
+        /// Without this, the server that is asked must have just heard from the control group.
+        by_root: Option<Box<Signed<directory::Removal>>>,
     },
     /// Likewise, but logs go on even if only these servers had some of what was acknowledged. They must
     /// have stopped, and every other server must be running and in touch. Nobody can tell which keys they

@@ -384,6 +384,9 @@ pub struct FreshRekey {
     /// What else the root has to say as the series begins: that it has taken over, or retires the one before.
     #[serde(default)]
     pub signed: Statements,
+    /// What a new root's `signed` was made from, so that the server can refuse to drop anything later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub surveyed: Option<Box<Statements>>,
 }
 
 /// The body of [`Request::Recover`](types::Request::Recover), which takes a group back from a thief.

@@ -676,6 +676,15 @@ impl Client {
         self.call(self.request(Method::DELETE, &format!("servers/{id}")))
     }
 
+    /// Likewise on the root's word, which a server takes even while the control group has no leader.
+    pub fn remove_by_root(
+        &self,
+        removal: &directory::Signed<directory::Removal>,
+    ) -> Result<Progress, Error> {
+        let request = self.request(Method::DELETE, &format!("servers/{}", removal.value.server));
+        self.call(request.json(removal))
+    }
+
     /// Removes servers even if only they had some acknowledged reports. They must have stopped, and every
     /// other server must be running and in touch. The secret must be of a series that they cannot have known.
     pub fn unsafe_recovery(&self, unsafe_recovery: &UnsafeRecovery) -> Result<Progress, Error> {

@@ -31,10 +31,7 @@ impl Records {
         survey: &Current,
         is_stolen: bool,
     ) -> (Statements, Vec<Credential>) {
-        let mut theirs = Statements::default();
-        (survey.seen().iter().map(|it| &it.signed))
-            .filter(|it| folder.is_from_some_root(it))
-            .for_each(|it| theirs.merge(it));
+        let theirs = surveyed(folder, survey);
         let root = self.rollovers.len() as u8;
         // What this root has signed stands, whichever copy of the folder it was in.
         let is_settled = theirs.root_number() == root;
@@ -88,6 +85,15 @@ impl Records {
             )
             .collect()
     }
+}
+
+/// All that the servers hold, and that any of the folder's roots has signed.
+pub fn surveyed(folder: &impl Folder, survey: &Current) -> Statements {
+    let mut theirs = Statements::default();
+    (survey.seen().iter().map(|it| &it.signed))
+        .filter(|it| folder.is_from_some_root(it))
+        .for_each(|it| theirs.merge(it));
+    theirs
 }
 
 /// The statement that ends every certificate from the root before the last of `rollovers`.

@@ -43,6 +43,7 @@ pub(crate) struct Gossip {
     /// When a backup last brought news of credentials, and the first peers that have since shown that they have it.
     spreading: Option<(Duration, BTreeSet<ServerId>)>,
     in_touch_until: Duration,
+    checked_in_until: Duration,
 }
 
 impl Gossip {
@@ -63,6 +64,7 @@ impl Gossip {
             confirmed_version: None,
             spreading: None,
             in_touch_until: Duration::ZERO,
+            checked_in_until: Duration::ZERO,
         };
         gossip.patches.follow(&gossip.directory);
         gossip.adopt(Directory::clone(&gossip.directory), secrets);
@@ -164,6 +166,18 @@ impl Gossip {
     /// The control group's leader, or a peer in another site, knew of no revocation `at` that time that will not reach us.
     pub fn note_contact(&mut self, at: Duration) {
         self.in_touch_until = self.in_touch_until.max(at + IN_TOUCH_FOR);
+    }
+
+    /// That contact was with the control group's leader, which had `version` of the directory.
+    pub fn note_check_in(&mut self, version: u64, at: Duration) {
+        self.confirm(version);
+        self.note_contact(at);
+        self.checked_in_until = at + IN_TOUCH_FOR;
+    }
+
+    /// Whether it is in touch on that leader's word.
+    pub fn has_just_checked_in(&self, now: Duration) -> bool {
+        now < self.checked_in_until || self.directory.version == 0
     }
 
     /// Whether it would have heard of a revocation that was made a few seconds ago. Nothing checks in before `bootstrap`.

@@ -629,13 +629,26 @@ impl Open {
 }
 
 /// A removal needs no quorum, and spreads from here for good. So a server that is cut off, and may have missed its
-/// caller's revocation, takes none. It asks its peers, so that the caller's next try may pass.
+/// caller's revocation, takes none. It asks its peers, so that the caller's next try may pass. They may be cut off with
+/// it, so only the control group's word will do, unless the root has signed.
 fn check_is_in_touch(request: &Request, cx: &Context, rpc: &mut Rpc) -> Result<(), Refusal> {
-    let layout = &cx.gossip.directory().layout;
-    let removes = matches!(*request, Request::Remove { id } if layout.has_server(id));
-    // Servers on copies of their disks answer no such question.
-    if !removes || cx.gossip.is_in_touch(cx.now) || cx.awaits_restoration() {
+    let (directory, layout) = (cx.directory(), cx.layout());
+    let Request::Remove { id, ref by_root } = *request else {
         return Ok(());
+    };
+    // Servers on copies of their disks answer no such question.
+    if !layout.has_server(id) || cx.awaits_restoration() {
+        return Ok(());
+    }
+    if cx.gossip.is_in_touch(cx.now) {
+        let is_signed = by_root.as_ref().is_some_and(|it| {
+            (it.value.server, it.value.recovered_in) == (id, directory.signed.recovered_in())
+                && it.is_from(directory.group, &directory.roots().current())
+        });
+        let is_allowed = is_signed
+            || cx.gossip.has_just_checked_in(cx.now)
+            || directory.group_version() < directory::GroupVersion::V4;
+        return is_allowed.then_some(()).ok_or(Refusal::NeedsTheRootKey(id));
     }
     let (run, asked_at) = (cx.run, cx.now);
     for (peer, _) in layout.servers().filter(|(id, _)| *id != cx.me) {

@@ -270,7 +270,14 @@ fn plan_as_listed(
             secret,
             signed,
             removed,
+            surveyed,
         } => {
+            let ours = &gossip.directory().signed;
+            if signed.root_number() > ours.root_number()
+                && surveyed.is_some_and(|it| !it.includes(ours))
+            {
+                return Err(Refusal::SignedMeanwhile(ours.root_number()));
+            }
             // The command has checked, but another removal may have come since. Only an unsafe recovery makes a third.
             if secret.series() > gossip.directory().latest_series() {
                 let mut trial = layout.clone();
@@ -376,7 +383,7 @@ fn plan_as_listed(
         Request::Split { shard } => to_control(Change::Split(shard)),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::CancelDrain { id } => to_control(Change::CancelDrain(id)),
-        Request::Remove { id } => {
+        Request::Remove { id, .. } => {
             change_by_gossip(gossip, None, |directory| Ok(directory.layout.remove(id)?))?;
             to_control(Change::Remove(id))
         }

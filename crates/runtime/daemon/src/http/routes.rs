@@ -26,6 +26,12 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// With room for all the replacements that several shards can have on record.
 const MAX_KEY_RECORDS_BYTES: usize = 32 << 20;
 
+/// Only `wrenfield remove` gives a body.
+async fn remove(api: Api, Path(id): Path<ServerId>, body: axum::body::Bytes) -> Reply {
+    let by_root = serde_json::from_slice(&body).ok();
+    ask(api, Request::Remove { id, by_root }).await
+}
+
 async fn health(Extension(caller): Api, headers: HeaderMap) -> Reply {
     let seen = caller.call(Call::Look).await?;
     if headers.contains_key(api::IF_ROUTED_HEADER)
@@ -223,10 +229,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/shards/{shard}/split",
             post(async |api, Path(shard)| ask(api, Request::Split { shard }).await),
         ),
-        (
-            "/v1/servers/{id}",
-            put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await),
-        ),
+        ("/v1/servers/{id}", put(add).delete(remove)),
         (
             "/v1/servers/{id}/drain",
             post(async |api, Path(id)| ask(api, Request::Drain { id }).await)
@@ -335,6 +338,7 @@ async fn rekey_fresh(
         secret,
         removed,
         signed,
+        surveyed,
     }): Json<FreshRekey>,
 ) -> Reply {
     ask(
@@ -342,6 +346,7 @@ async fn rekey_fresh(
         Request::FreshRekey {
             secret: secret.into(),
             signed: signed.into(),
+            surveyed,
             removed,
         },
     )

@@ -129,6 +129,7 @@ impl Served {
             [
                 client.rekey(1),
                 client.rekey_fresh(&api::FreshRekey {
+                    surveyed: None,
                     secret: authority.unsurveyed_series(Default::default()).unwrap(),
                     signed: Default::default(),
                     removed: [].into(),

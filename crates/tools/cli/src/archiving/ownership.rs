@@ -61,12 +61,23 @@ pub fn claim(group: &mut Group, region: &Region, url: &str) -> anyhow::Result<Cl
     })
 }
 
-/// So that no restore takes those stores' backups for the latest. One that is gone for good must not keep the group there.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Leaving {
+    /// Leave the present store even if it cannot be reached. Then replace every copy of the authority's folder
+    // It lets a group leave a store that is gone for good. Off by default, since a restore from that store and an earlier
+    // copy of the folder would lack every later revocation and erasure, and could not know. Turn it on when the store
+    // will never be read again. See journal/bug-886-a-store-was-left-without-a-note.md.
+    #[arg(long, env = "WRENFIELD_ABANDON_STORE", value_parser = clap::builder::BoolishValueParser::new())]
+    abandon_store: bool,
+}
+
+/// So that no restore takes those stores' backups for the latest.
 pub fn note_leaving(
     group: &mut Group,
     paths: &Paths,
     present: Option<&Archive>,
     wanted: Option<&Archive>,
+    leaving: Leaving,
 ) -> anyhow::Result<()> {
     let api::PublicDirectory {
         layout,
@@ -93,6 +104,12 @@ pub fn note_leaving(
         if next != Some(url)
             && let Err(why) = ask_any(group, &layout, &region, &probe)
         {
+            anyhow::ensure!(
+                leaving.abandon_store,
+                "the group still uses {url}, since it cannot note there that it has left: {why}. Without that note, a \
+                 restore from there could undo every later revocation and erasure. Mend the store, and repeat this. If \
+                 it is gone for good, give --abandon-store"
+            );
             eprintln!(
                 "cannot note in {url} that the group has left it, so never restore from there: {why}"
             );

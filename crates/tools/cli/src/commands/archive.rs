@@ -8,7 +8,7 @@ use authority::Paths;
 use directory::Region;
 
 use crate::{
-    archiving::{self, Risks, parse_age},
+    archiving::{self, Leaving, Risks, parse_age},
     consent::Consent,
     group::{Group, Target},
     local::Pids,
@@ -50,12 +50,14 @@ enum Verb {
         #[command(flatten)]
         risks: Risks,
         #[command(flatten)]
+        leaving: Leaving,
+        #[command(flatten)]
         consent: Consent,
     },
     /// Stop changing the store's history, so that it can be copied. It is still read, and new history stays local
     Pause,
     /// Do without an archive. This is refused while it holds any history
-    Off,
+    Off(Leaving),
 }
 
 impl Archive {
@@ -70,16 +72,25 @@ impl Archive {
                 after,
                 resume_others,
                 risks,
+                leaving,
                 consent,
             }) => {
                 let region = &Region(region.clone());
                 if !resume_others {
                     archiving::ask_before_resuming_others(group, region, consent)?;
                 }
-                set(group, paths, region, url, *after, risks, consent)?;
+                set(
+                    group,
+                    paths,
+                    region,
+                    url,
+                    *after,
+                    (risks, *leaving),
+                    consent,
+                )?;
             }
             Some(Verb::Pause) => drop(archiving::pause(group)?),
-            Some(Verb::Off) => archiving::turn_off(group, paths)?,
+            Some(Verb::Off(leaving)) => archiving::turn_off(group, paths, *leaving)?,
         }
         match Overview::gather(group, paths)?.archive_line() {
             Some(line) => println!("{line}"),
@@ -99,7 +110,7 @@ pub fn set(
     region: &Region,
     url: &str,
     after: Option<Duration>,
-    risks: &Risks,
+    (risks, leaving): (&Risks, Leaving),
     consent: &Consent,
 ) -> anyhow::Result<()> {
     let (location, is_local) = (Location::from_operator(url)?, Pids::read(paths).is_some());
@@ -117,12 +128,28 @@ pub fn set(
         _ => archive::credentials_in_environment().filter(|_| is_local),
     };
     let Some(credentials) = credentials else {
-        return archiving::set(group, paths, region, &location, after, risks, consent);
+        return archiving::set(
+            group,
+            paths,
+            region,
+            &location,
+            after,
+            (risks, leaving),
+            consent,
+        );
     };
     let plan = paths.read_plan()?;
     let before = paths.archive_credentials(&plan, region)?;
     paths.set_archive_credentials(&plan, region, Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.
-    archiving::set(group, paths, region, &location, after, risks, consent)
-        .inspect_err(|_| drop(paths.set_archive_credentials(&plan, region, before.as_deref())))
+    archiving::set(
+        group,
+        paths,
+        region,
+        &location,
+        after,
+        (risks, leaving),
+        consent,
+    )
+    .inspect_err(|_| drop(paths.set_archive_credentials(&plan, region, before.as_deref())))
 }

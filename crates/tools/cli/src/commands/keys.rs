@@ -66,7 +66,7 @@ pub fn rekey_fresh(
     signed: Statements,
 ) -> anyhow::Result<u16> {
     let survey = Survey::take(authority, group)?;
-    rekey_fresh_at(authority, group, &survey, signed, &BTreeMap::new())
+    rekey_fresh_at(authority, group, &survey, (signed, None), &BTreeMap::new())
 }
 
 /// Likewise, but it is first given to each of `cut_off`, which their peers do not listen to.
@@ -74,7 +74,7 @@ pub fn rekey_fresh_at(
     authority: &mut Authority,
     group: &mut Group,
     survey: &Survey,
-    signed: Statements,
+    (signed, surveyed): (Statements, Option<Box<Statements>>),
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
     let removed = survey.removals(authority)?;
@@ -83,6 +83,7 @@ pub fn rekey_fresh_at(
         secret: authority.curing_series(&survey.signed(authority))?,
         removed,
         signed,
+        surveyed,
     };
     group.at_each(cut_off, |server| server.rekey_fresh(&rekey));
     group.finish(|server| server.rekey_fresh(&rekey))?;

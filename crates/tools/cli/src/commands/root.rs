@@ -13,8 +13,8 @@ use api::{
     vehicles::VehiclesQuery,
 };
 use authority::{Authority, Paths};
-use directory::{Credential, LogId, ServerId, Statements};
-use orders::{Current, Members, Unheard};
+use directory::{Credential, GroupVersion, LogId, ServerId, Statements};
+use orders::{Current, Members, Servers, Unheard};
 use wire::SessionId;
 
 use super::{
@@ -32,6 +32,8 @@ use crate::{
 
 /// Servers that have just started have heard by then which of their peers are on copies.
 const COLD_START: Duration = Duration::from_secs(10);
+/// How often a roll begins again because the old root has signed more. Its thief could keep that up.
+const MAX_REFUSALS: usize = 4;
 
 /// Replace the root key, because it is old, lost or stolen
 ///
@@ -297,16 +299,42 @@ impl Roll {
             )?;
             survey = self.without.current(authority, &mut group)?;
         }
-        let (signed, cut_off) = loop {
-            let (agreed, cut_off) = self.check_survey(authority, paths, &group, &survey)?;
+        let (mut agreed, mut cut_off) = self.check_survey(authority, paths, &group, &survey)?;
+        let mut refusals = 0;
+        loop {
             // That took seconds, or waited for the operator, and more may have been signed meanwhile.
             survey = self.without.current(authority, &mut group)?;
             let (signed, foreign) = authority.sign_again(&survey, self.stolen)?;
             // A thief could go on adding records.
-            if foreign == agreed || self.stolen {
-                break (signed, cut_off);
+            if foreign != agreed && !self.stolen {
+                (agreed, cut_off) = self.check_survey(authority, paths, &group, &survey)?;
+                continue;
             }
-        };
+            let may_drop = self.stolen && refusals == MAX_REFUSALS;
+            if may_drop {
+                eprintln!(
+                    "warning: the old root keeps signing, so the roll drops whatever it signs from now on. Check \
+                     `wrenfield credential list` afterwards, and repeat any revocation that has gone"
+                );
+            }
+            let is_guarded = !may_drop && survey.latest().group_version >= GroupVersion::V4;
+            let surveyed =
+                is_guarded.then(|| orders::rollover::surveyed(&*authority, &survey).into());
+            match self.order(authority, &mut group, &survey, (signed, surveyed), &cut_off) {
+                Err(error) if is_outdated(&error) && refusals < MAX_REFUSALS => refusals += 1,
+                series => return series,
+            }
+        }
+    }
+
+    fn order(
+        &self,
+        authority: &mut Authority,
+        group: &mut Group,
+        survey: &Current,
+        (signed, surveyed): (Statements, Option<Box<Statements>>),
+        cut_off: &Members,
+    ) -> anyhow::Result<u16> {
         // A thief of the last root could sign that note, and must not hold up the roll with it.
         let roots = match self.stolen {
             true => authority.roots(),
@@ -316,7 +344,16 @@ impl Roll {
             number: authority.root_number(),
             replaces_a_stolen_one: self.stolen,
         });
-        crate::archiving::check_is_not_replaced(&group, survey.latest(), &roots, next_root)?;
+        crate::archiving::check_is_not_replaced(group, survey.latest(), &roots, next_root)?;
+        // Nothing that is signed succeeds until the control group's leader has it. So that server either refuses this
+        // order, or will refuse the other.
+        if surveyed.is_some()
+            && let Some((leader, seen)) = group.confirmed_directory()
+            && !self.without.servers.contains(&leader)
+            && let Some(member) = seen.layout.members.get(&leader)
+        {
+            *group = group.preferring(member);
+        }
         if let Some(allowed) = signed
             .mandate
             .as_ref()
@@ -326,7 +363,7 @@ impl Roll {
         }
         authority.note_credentials(&signed.credentials)?;
         authority.note_prefixes(&signed.prefixes)?;
-        rekey_fresh_at(authority, &mut group, &survey, signed, &cut_off)
+        rekey_fresh_at(authority, group, survey, (signed, surveyed), cut_off)
     }
 
     /// Returns the group's records that were not made here, and the servers that those may have cut off.
@@ -388,6 +425,13 @@ fn check_is_the_latest(authority: &Authority, seen: &[Statements]) -> anyhow::Re
     }
     bail!(
         "the group's root has been replaced again since; run this again with the key of the next root"
+    )
+}
+
+fn is_outdated(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(api::Error::Refused(Refusal::SignedMeanwhile(_)))
     )
 }
 

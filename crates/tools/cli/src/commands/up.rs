@@ -137,7 +137,7 @@ impl Up {
             &directory::Region(None),
             url,
             after,
-            &Default::default(),
+            (&Default::default(), Default::default()),
             &Default::default(),
         )
     }

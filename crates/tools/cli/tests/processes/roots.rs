@@ -66,6 +66,7 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
     assert_eq!(known_to(&van).id().root_number(), 1);
     let secret = thief.unsurveyed_series(thief.handshake_key().id()).unwrap();
     let rekey = FreshRekey {
+        surveyed: None,
         secret,
         removed: [].into(),
         signed: Default::default(),
@@ -193,6 +194,7 @@ fn a_series_that_two_copies_of_the_authority_both_sign_ends_up_with_one_key() {
         .unsurveyed_series(Default::default())
         .unwrap();
     let rival = FreshRekey {
+        surveyed: None,
         secret,
         removed: [].into(),
         signed: Default::default(),

@@ -208,6 +208,7 @@ fn a_server_makes_no_third_removal_for_a_fresh_rekey_that_was_checked_before_the
     let authority = Authority::open(group.paths.dir()).unwrap();
     let in_use = directory(&group).signed.key_id();
     let rekey = api::FreshRekey {
+        surveyed: None,
         secret: authority.unsurveyed_series(in_use).unwrap(),
         removed: (1..=3).map(ServerId).collect(),
         signed: Default::default(),

@@ -156,6 +156,7 @@ fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() 
         .unsurveyed_series(Default::default())
         .unwrap();
     let rekey = api::FreshRekey {
+        surveyed: None,
         secret,
         removed: [].into(),
         signed: Default::default(),

@@ -8,6 +8,16 @@ use wire::Kind;
 
 use crate::rig::{Group, assert_mentions, wait_for, wait_until};
 
+/// With no quorum, only the root key can remove a server.
+fn removal(group: &Group, id: u16) -> directory::Signed<directory::Removal> {
+    let (server, recovered_in) = (ServerId(id), 0);
+    let authority = authority::Authority::open(group.paths.dir()).unwrap();
+    authority.sign(directory::Removal {
+        server,
+        recovered_in,
+    })
+}
+
 #[test]
 fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted() {
     let group = Group::new();
@@ -38,9 +48,11 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
         .collect();
 
     let api = group.api(kept[0]);
-    [a, b]
-        .into_iter()
-        .for_each(|&lost| wait_until("a removal", || api.remove(ServerId(lost)).is_ok()));
+    [a, b].into_iter().for_each(|&lost| {
+        wait_until("a removal", || {
+            api.remove_by_root(&removal(&group, lost)).is_ok()
+        })
+    });
     assert_mentions(
         &group.refuse(&format!("remove {c}")),
         &["could lose", "unsafe-recover"],
@@ -135,12 +147,14 @@ fn status_says_why_shards_wait_after_removals_through_servers_that_could_not_rea
         .into_iter()
         .for_each(|server| group.kill(server));
     for lost in [1, 2] {
-        wait_until("a removal", || group.api(6).remove(ServerId(lost)).is_ok());
+        wait_until("a removal", || {
+            group.api(6).remove_by_root(&removal(&group, lost)).is_ok()
+        });
     }
     [4, 6].into_iter().for_each(|server| group.kill(server));
     let (first, _fifth) = (group.start_server(1), group.start_server(5));
     wait_until("the third removal", || {
-        group.api(5).remove(ServerId(3)).is_ok()
+        group.api(5).remove_by_root(&removal(&group, 3)).is_ok()
     });
     drop(first);
 

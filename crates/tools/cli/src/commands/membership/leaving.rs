@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use api::Health;
 use api::credentials::REVOKED_FILE;
 use authority::{Authority, Paths};
-use directory::{Layout, LayoutError, Member, ServerId};
+use directory::{Layout, LayoutError, Member, Removal, ServerId};
 
 use super::{
     draining::{self, Draining},
@@ -141,7 +141,7 @@ fn ids_of(servers: &[(ServerId, Member)]) -> Vec<ServerId> {
 /// Take a server out of the group for good, and wait until its replicas are rebuilt elsewhere
 ///
 /// One that still answers is drained first, so that no copy is lost. One that does not is taken to be
-/// dead: that needs no quorum, and frees any shard that is waiting for it. It asks first, unless the other
+/// dead: that frees any shard that is waiting for it, and needs either a quorum or the root key. It asks first, unless the other
 /// servers are seen to have all that this one had.
 #[derive(clap::Args)]
 pub struct Remove {
@@ -213,12 +213,24 @@ impl Remove {
         (id, member): (ServerId, &Member),
         is_drained: bool,
     ) -> anyhow::Result<()> {
+        let mut by_root = None;
+        if let Ok(authority) = Authority::open(paths.dir()) {
+            let recovered_in = group.ask(api::Client::directory)?.signed.recovered_in();
+            by_root = Some(authority.sign(Removal {
+                server: id,
+                recovered_in,
+            }));
+        }
+        let remove = |server: &api::Client| match &by_root {
+            Some(removal) => server.remove_by_root(removal),
+            None => server.remove(id),
+        };
         if is_drained {
             // First, since it takes no removal once its peers have stopped speaking to it. It takes note, but may never answer.
-            group.at(member).with_timeout(FAREWELL).remove(id).ok();
+            remove(&group.at(member).with_timeout(FAREWELL)).ok();
         }
         // The removal holds from the first answer on. What is left after that is repair.
-        let removal = group.ask(|server| server.remove(id));
+        let removal = group.ask(remove);
         if removal.is_err() {
             self.suggest_recover(id);
         }

@@ -106,6 +106,7 @@ impl Shell {
             .env("WRENFIELD_ONLY_LEDGER", "1")
             // The operator's list would make up for any ending that a backup or a disk fails to carry.
             .env("WRENFIELD_ENDINGS", "/dev/null")
+            .env("WRENFIELD_ABANDON_STORE", "1")
             .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())
