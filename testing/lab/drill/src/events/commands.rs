@@ -102,7 +102,12 @@ impl Stage<'_> {
 
     pub(super) fn remove(&self, run: usize, server: &Server) -> anyhow::Result<()> {
         server.ask_counters(RETRY);
-        let remove = || Some(self.any_other_than(server)?.remove(server.id));
+        // The control group may be waiting for this very server. No drill runs `recover`.
+        let removal = self.group.authority.sign(directory::Removal {
+            server: server.id,
+            recovered_in: 0,
+        });
+        let remove = || Some(self.any_other_than(server)?.remove_by_root(&removal));
         if !self
             .operator()
             .insist(format!("remove server {}", server.name), remove)
