@@ -11,6 +11,7 @@ mod ending;
 mod evidence;
 mod feed;
 mod gateway;
+mod key_record;
 mod latencies;
 pub mod mail;
 mod name;
@@ -38,13 +39,14 @@ pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, Flagged, LoggedReport, PartlyRead, ReportKey,
 };
 pub use gateway::{GatewayBatch, GatewayPart, PartOutcome, Writer};
+pub use key_record::KeyRecord;
 pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names};
 pub use namesake::Namesake;
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
 pub use refusal::{BackupDelay, Refusal};
-pub use request::{Answer, KeyRecord, Page, Report, Request, RequestId, Span};
+pub use request::{Answer, Page, Report, Request, RequestId, Span};
 pub use retry_budget::RetryBudget;
 pub use shard_request::{ShardAnswer, ShardRequest};
 pub use status::{
