@@ -189,7 +189,10 @@ fn a_group_on_version_1_or_2_is_idle_and_says_why_until_it_is_finalised() {
         for request in [
             query,
             Request::Revoke { session },
-            Request::Remove { id: ServerId(1) },
+            Request::Remove {
+                id: ServerId(1),
+                by_root: None,
+            },
         ] {
             assert!(matches!(
                 world.answer_to(request),
