@@ -40,6 +40,7 @@ The tmpfs changes one thing that cases see. `Rig` puts each server's runtime dir
 |---|---|---|
 | The lane `s3` took 1,137 s, and 4,721 s of CPU | The table's story reads every file many times, while a fleet adds about 15 a second. Each read is longer for the files that came during the last, so on a slow store it runs away, towards its deadlines | No objects are added during steps that only read. On a busy disk it had used 1,089 s of CPU and had not reached the purge. It then ended in 120 s, with 340 s of CPU |
 | The simulated tests ended 11 minutes after the last job with servers | They were one job, with one share of the idle time among 32 threads. We suppose that a few long tests were left | Each module is a job, longest first, eight at a time |
+| Cases built earlier releases themselves, while holding their cores, since only those in `released/` waited for the builds. But every test of processes waited for one | | Just the cases and the test that use a release wait for it |
 | Nine scripts each built the vehicle's library from nothing | | They share one build |
 
 We first blamed `s3` on Cargo rebuilding the tests. With its data in memory it took 270 s of CPU, and built nothing. Only a busy disk showed the cause.
@@ -53,13 +54,13 @@ The fuzzers' 2,116 s and the tests' 2,831 s go to the compiler. Less optimisatio
 **Copies.** Two scripts copied the disks of running servers, and one did not wait for its signal to take effect. `copy_disk` pauses the server.
 An audit hook fails any other copy of a running server's disk, so the mistake shows on the first run.
 
-**Skips.** Twelve scripts skipped when their set-up went wrong, and a skip passes. All now fail.
+**Skips.** Thirteen scripts skipped when their set-up went wrong, and a skip passes. All now fail.
 
 | Scripts | What was done first |
 |---|---|
 | Six with forks, where the restore might keep the wrong side | The side to keep holds nine elections, and not five. Four of them read the term as 0 if no leader answered, and then held too few |
 | A gateway during a split, which had to kill three servers between two steps | A proxy asks the shard's leader before it passes anything to those three, and cuts them off at the first step |
-| Five others | Nothing. In eight crowded runs, the buffers dropped 9,059 packets or more where 1,000 would do, the flushes were seen in the first round of eight, and dates were at most 1.9 s late where 4.5 s is allowed. The upload and the bridges were run once |
+| Six others | Nothing. One has 55 s for a cold copy and two backups. In eight crowded runs, the buffers dropped 9,059 packets or more where 1,000 would do, the flushes were seen in the first round of eight, and dates were at most 1.9 s late where 4.5 s is allowed. The upload and the bridges were run once |
 
 **Sleeps.** Six scripts now wait for a backup, or for a restarted server to answer. The wait for a backup was the tightest: 8 s, for one that comes every 5 s.
 Most other sleeps let one of the product's timers run out, or give a restarted server 3 s or more for what takes it a tenth of one. They remain.

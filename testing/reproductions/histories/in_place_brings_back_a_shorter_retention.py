@@ -9,7 +9,7 @@ import shutil
 import sys
 import time
 
-from group import cannot_tell, copy_live_store, verdict
+from group import copy_live_store, need, verdict
 from restore_rig import Fleet
 
 AGE_S = 60
@@ -30,8 +30,8 @@ if is_paused:
     earlier = f"{group.lake}-earlier"
     copy_live_store(group.lake, earlier)
 group.must("retain", "30days")
-if time.monotonic() - began > AGE_S - 5 and group.query("van")[0] != ["a1", "a2"]:
-    cannot_tell("this machine is so slow that the reports expired before the retention was raised")
+if time.monotonic() - began > AGE_S - 5:
+    need(group.query("van")[0] == ["a1", "a2"], "the reports expired before the retention was raised")
 if not (is_bare or is_paused):
     group.await_backups()
 
