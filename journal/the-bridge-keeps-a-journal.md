@@ -25,4 +25,4 @@ The bridge still chooses and claims its own numbers, and does not [ask for them]
 
 Only Mosquitto was tried. The cost of the sync to the bridge's rate was not measured.
 
-**Tests.** `gateways/killed_bridge_repeats_messages.py`, and those in `bridge/journal.rs` and `bridge/redeliveries.rs`.
+**Tests.** `gateways/killed_bridge_repeats_messages.py`, `gateways/part_of_a_killed_bridge_is_fenced.py`, and those in `bridge/journal.rs` and `bridge/redeliveries.rs`.
