@@ -15,7 +15,7 @@ type Place = (Name, Name);
 pub type Places = BTreeMap<Place, u32>;
 
 /// Some places take only a list of one length, or text of one form. A place that refuses a value tries the next.
-const LENGTHS: [Range<usize>; 5] = [0..3, 32..33, 64..65, 4..5, 8..9];
+const LENGTHS: [Range<usize>; 6] = [0..3, 32..33, 64..65, 4..5, 8..9, 16..17];
 const TEXTS: [&str; 2] = ["x.reader.wrenfield", "v1-0-12"];
 
 /// Encodings of random values, each `None` if the type refused it.
