@@ -8,7 +8,7 @@ use directory::ServerId;
 use rand::{TryRngCore, rngs::OsRng};
 use server::{Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup};
 use storage::Storage;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::{
     Error, clock,
@@ -206,6 +206,9 @@ impl<'p> Service<'p> {
         let health = self.server.health();
         if self.health.replace(health) != Some(health) {
             info!(?health, "health changed");
+            if health == Health::NotFinalised {
+                warn!("{}", server::Refusal::NotMigrated);
+            }
         }
         health
     }
