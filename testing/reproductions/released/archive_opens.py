@@ -1,9 +1,8 @@
 """Today's programs go on with the table that a release kept, and restore a group from its archive alone."""
 
-import glob
-import json
 import re
 
+from deltalake import DeltaTable
 from fixture import LAKE, Heir, Unpacked, rows
 
 from group import verdict
@@ -15,11 +14,7 @@ class RestoredHeir(Restored, Heir):
 
 
 def files_in_table():
-    files = set()
-    for commit in sorted(glob.glob(f"lake/group-{old.id}/_delta_log/*.json")):
-        for action in map(json.loads, open(commit)):
-            files ^= {action[kind]["path"] for kind in action.keys() & {"add", "remove"}}
-    return files
+    return set(DeltaTable(f"{old.root}/lake/group-{old.id}").file_uris())
 
 
 def restored_reports_of(name):
