@@ -48,7 +48,7 @@ All are in `histories/`. Where the script has today's code act between two resto
 | `released/old_erase_leaves_results` | 0.2.0's `erase` on today's servers is gone. The rest is `mailboxes/second_erasure_takes_a_result`. The simulation still tests an erasure with no date |
 | `released/one_new_credential_stops_every_old_reader` | Its three cases, of which one was open, were about 0.1.0's command line. `previous_readers_go_on` holds 0.3.0's to the same, with every role and a zone. Bug 834 leaves the known issues |
 | `released/old_ranks_count` | The latest disks are migrated and must serve. Then the snapshots are, from the earlier folder, and must not |
-| `released/snapshots_of_an_ended_history` | Both variants are finalised. `backups` deletes the footprints, where before the group had left none |
+| `released/snapshots_of_an_ended_history` | Both variants are finalised. So are the snapshots, which are idle until then. `backups` deletes the footprints, where before the group had left none |
 | `released/unfinished_restore_in_place` | Gone are 0.1.0's command on today's servers, and today's `rekey` and `recover` on 0.1.0's. Today's servers must still refuse the disks, and `restore` must give every report |
 | `released/restore_soon_after_finalising_forgets_a_left_store` | It waits for backups in a later format. It used to wait for any, once today's servers had gone quiet on version 2 |
 | `released/old_plan_is_deaf` | 0.1.0 runs its own group until the restore |
@@ -60,4 +60,7 @@ All are in `histories/`. Where the script has today's code act between two resto
 | The recorder's `--upgrade` | It rolls from 0.3.0, with commands, limited readers and statuses recorded throughout. With `0.1.0`, that release founds the group. Exports use the operator's release |
 | Spot checks P226, P233 and P237 | The group is migrated. That today's servers drop packed and aged packets on version 1 is no longer checked, since they drop everything there |
 
-`released/mailboxes_open` is new, since no tarball has commands. Cases in which an old release alone stores what today's `restore` reads are as they were, and so are those with old vehicles.
+`released/mailboxes_open` is new, since no tarball has commands. `released/migration` tries to roll from 0.1.0 and 0.2.0.
+`released/archive_opens` now lists the table's files with a Delta reader. Its own listing took a second `add` of a file for a removal.
+
+Cases in which an old release alone stores what today's `restore` reads are as they were, and so are those with old vehicles.

@@ -41,6 +41,8 @@ group.config = lambda server: f"{elsewhere}/{server}/server.toml"
 
 install(BINARY, 1)
 assert call(group, 1, "admin", "GET", "/v1/health")[1] == "not_finalised"
+wait_for("server 1 to log why", lambda: "upgrade --finalise" in open(f"{group.root}/server1.log").read())
+assert "not safe to stop" in group.run("safe-to", "stop", 2).stdout
 assert report(5)
 is_refused("upgrade", "--finalise", why="cannot be upgraded one server at a time")
 is_refused("erase", "van", "--yes", why="stop every old server")

@@ -42,6 +42,9 @@ if "backups" in sys.argv:
 
 group.is_snapshot = True
 group.return_to_cold_copy()
+group.await_answers(*group.servers)
+# The snapshots are from before the migration.
+group.must("upgrade", "--finalise")
 if group.report("parked", ["third"], patience=12):
     verdict(True, f"the ended history acknowledged a report, and has {group.query('van')}")
 wait_for("`status` to say why", lambda: "later backups" in group.run("status").stdout)
