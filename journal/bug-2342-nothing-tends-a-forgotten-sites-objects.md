@@ -1,6 +1,6 @@
 # Bug 2342: nothing purges or expires a forgotten site's objects
 
-Status: open. Found by a tester of operators' tools. It is what is left of [bug 2270](bug-2270-a-purge-misses-a-forgotten-sites-objects.md).
+Status: open, but no longer silent. Found by a tester of operators' tools. It is what is left of [bug 2270](bug-2270-a-purge-misses-a-forgotten-sites-objects.md).
 
 An unsafe recovery forgot a site, which was not added again. Its folder kept an erased report, and outlived `retain 10s`, while `status` was healthy. `erase --now` fails, and so claims nothing. To add the site again mends all of it.
 
@@ -11,4 +11,6 @@ An unsafe recovery forgot a site, which was not added again. Its folder kept an 
 - Only an `add` of a shard reserves the prefix. Until then no server can tell that folder from a live site's that its directory lacks, and a wrong guess deletes live objects.
 - A keeper that kept its quorum has no cut, and so records no erasure of a van that it never knew. [Bug 2222](bug-2222-a-purge-missed-a-forgotten-splits-folders.md)'s cure is only for closed roots.
 
-**Test.** `histories/recovery_forgets_a_site.py purge gone` is expected to fail.
+**What was done.** The authority's folder has every added site's claim, so `status` names a forgotten one when it is run beside that folder. It cannot elsewhere, since no server knows of the site.
+
+**Tests.** `histories/recovery_forgets_a_site.py said gone` holds. `histories/recovery_forgets_a_site.py purge gone` is expected to fail.

@@ -4,7 +4,7 @@ forgets the site, and it is added again. Both old keys must stay out, and the ne
 With `split`, its shard had split, and a restore must then keep the new shard's report.
 With `dates`, a read of the forgotten reports' dates must be refused. With `purge` (bug 2270), `erase --now` must destroy one.
 With `roll` or `recover` (bug 2340), that command comes before the site is added again.
-With `purge gone` (2342), the site is not added again."""
+With `purge gone` (2342), the site is not added again. With `said gone`, `status` must say what that leaves."""
 
 import glob
 import os
@@ -63,6 +63,9 @@ if is_cured := {"roll", "recover"} & set(sys.argv):
     group.with_archive()
     # It is not healthy while the old root stands.
     group.await_health = lambda: wait_for("leaders", lambda: not group.run("vehicles").returncode)
+if "said" in sys.argv:
+    advice = " ".join(group.status()["advice"])
+    verdict("forgot the site of shard 5" not in advice, f"status advises {advice!r}")
 if "gone" not in sys.argv:
     add_the_site()
     need(group.report("far", ["later"], patience=90), "an ack")

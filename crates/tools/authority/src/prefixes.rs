@@ -3,12 +3,15 @@
 //! Safety does not rest on it. If it is out of date, enrolment says that a site has no shard. If it lacks a prefix that a
 //! restore has lost, that prefix stays reserved, and its vehicles are refused.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use api::KeyRecord;
 use directory::{Layout, PrefixClaim, PrefixClaims, Site};
 use serde::{Deserialize, Serialize};
-use wire::Prefix;
+use wire::{Prefix, ShardId};
 
 use crate::{Authority, Error, Paths, files};
 
@@ -58,10 +61,7 @@ impl Authority {
     }
 
     pub fn lost_prefixes(&self) -> Result<BTreeMap<Prefix, LostPrefix>, Error> {
-        match lost_file(self.paths()) {
-            file if file.exists() => files::read_json(&file),
-            _ => Ok(BTreeMap::new()),
-        }
+        read_lost(self.paths())
     }
 
     /// Keeps `prefix` for `site`, with any keys that an earlier loss has left.
@@ -84,6 +84,26 @@ impl Authority {
         };
         layout.follow_claims(&self.prefixes());
         layout
+    }
+}
+
+impl Paths {
+    /// The added roots on record here that an unsafe recovery has taken out of `layout`. No server can know of them.
+    pub fn forgotten_roots(&self, layout: &Layout) -> Result<BTreeSet<ShardId>, Error> {
+        let confirmed = read(self)?.into_iter().map(|it| it.prefix);
+        let roots = confirmed
+            .chain(read_lost(self)?.into_keys())
+            .map(Prefix::root);
+        let is_forgotten =
+            |it: &ShardId| layout.unsafe_recoveries.count > 0 && !layout.shards.contains_key(it);
+        Ok(roots.filter(is_forgotten).collect())
+    }
+}
+
+fn read_lost(paths: &Paths) -> Result<BTreeMap<Prefix, LostPrefix>, Error> {
+    match lost_file(paths) {
+        file if file.exists() => files::read_json(&file),
+        _ => Ok(BTreeMap::new()),
     }
 }
 

@@ -67,6 +67,9 @@ pub struct Overview {
     /// The places that finished purges could not reach.
     #[serde(skip)]
     unpurged: Vec<directory::Leftover>,
+    /// The shards that an unsafe recovery has forgotten, if there is an archive and the authority's folder is here.
+    #[serde(skip)]
+    untended: Vec<LogId>,
     #[serde(skip)]
     signs_of_life: absence::SignsOfLife,
     router: Option<Router>,
@@ -269,6 +272,7 @@ impl Overview {
             date_skew_ms,
             cramped_regions: cramped_regions(&status),
             unpurged: erasures::unpurged(group, &status),
+            untended: erasures::untended(paths, &status),
             archive: archive::Archive::new(&status, &servers),
             doubt_about_missing_objects: crate::archiving::doubt_about_missing_objects(
                 group, &status,
