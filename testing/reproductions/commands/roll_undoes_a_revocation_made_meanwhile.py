@@ -1,5 +1,5 @@
 """`root roll --stolen` waits at its question, and another admin revokes a reader meanwhile. The reader must stay revoked.
-With `late`, the command is instead held up as it prints the last line before its order."""
+With `late`, the command is instead held up as it prints a line between its last survey and its order."""
 
 import os
 import pty
@@ -27,8 +27,8 @@ while b"Type yes" not in said:
 if is_late := "late" in sys.argv:
     termios.tcflow(its, termios.TCOOFF)
     os.write(ours, b"yes\n")
-    is_printing = lambda: Path(f"/proc/{roll.pid}/syscall").read_text().split()[1:2] == ["0x1"]
-    need(until(is_printing, 120), "the line about retention")
+    is_printing = lambda: Path(f"/proc/{roll.pid}/syscall").read_text().split()[1:2] in (["0x1"], ["0x2"])
+    need(until(is_printing, 120), "a line between its last survey and its order")
 g.do("credential", "revoke", "analyst", dir=desk)
 termios.tcflow(its, termios.TCOON) if is_late else os.write(ours, b"yes\n")
 need(roll.wait(240) == 0, "the roll")

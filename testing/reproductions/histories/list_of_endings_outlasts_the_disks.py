@@ -2,7 +2,7 @@
 three are then lost, and the operator makes an unsafe recovery from the same folder. All three changes must last.
 A second recovery, with the same list, must spare the key that the van has been given since, and what it has saved.
 
-`interrupted`: the command is killed before it has given its list.
+`split`: their shard has split before. `interrupted`: the command is killed before it has given its list.
 `restore`: the group is instead restored from copies that were made before the changes."""
 
 import fcntl
@@ -45,6 +45,8 @@ def begin_and_kill():
 for name in "refitted", "bystander":
     g.enroll(name)
     need(g.report(name, ["kept"], patience=60), "an ack")
+if "split" in sys.argv:
+    g.must("split", int(g.van[:4], 16))
 ended = {"the revoked van": tracker(g, "van"), "the replaced tracker": tracker(g, "refitted")}
 g.await_health()
 if "restore" in sys.argv:

@@ -46,7 +46,7 @@ pub struct Group {
     directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
     /// Set if the credentials are a server's own, which may ask only for status.
     pub as_server: Option<ServerId>,
-    /// Where the endings that are ordered through it are noted. `None` if the operator has no folder.
+    /// Where the endings that are ordered through it are noted. `None` unless the caller is an admin, and has a folder.
     pub endings: Option<authority::EndingList>,
 }
 

@@ -112,9 +112,12 @@ impl Target {
             addresses.extend(members.into_values().map(|member| member.addresses.api));
         }
         let group = Group::new(&Credentials::load(&self.credentials(paths))?, &addresses)?;
+        // A workshop may not ask what a session has ended.
+        let is_admin = matches!(group.credentials.identity(), api::Identity::Admin(_));
         Ok(Group {
             directory: self.only.is_none().then(Arc::default),
-            endings: Some(paths.endings()).filter(|it| it.is_named || paths.dir().is_dir()),
+            endings: Some(paths.endings())
+                .filter(|it| is_admin && (it.is_named || paths.dir().is_dir())),
             ..group
         })
     }
