@@ -18,6 +18,7 @@ import pyarrow.parquet
 
 from erasure_rig import erase_now, files_with, secrets
 from group import BINARY, verdict
+from left_behind import rows_named_by
 from previous_release import previous
 from restore_rig import Fleet
 
@@ -241,7 +242,25 @@ def check(when):
     return left
 
 
+def check_what_is_written_out(left):
+    """The group and the files have each report once, but for the erased ones, once the last copies have been inspected."""
+    inspected = group.run("inspect", "--left-behind", *ages[-1][0].values(), timeout=120)
+    print(inspected.stdout, inspected.stderr)
+    written = set()
+    for row in rows_named_by(done, group.dir) + rows_named_by(inspected):
+        name, seq, payload = row["name"], row["seq"], base64.b64encode(row["payload"]).decode()
+        written.add((name, seq))
+        if payload != truth[name][seq][0] or seq in left[name] or seq < below(name, known):
+            fault(f"{name}'s report {seq} is written out, though it is wrong, kept or erased")
+    for name, reports in truth.items():
+        owed = {it for it in reports if it >= below(name, len(ages)) and reports[it][0] not in in_holes}
+        if lacking := sorted(it for it in owed - set(left[name]) if (name, it) not in written):
+            fault(f"{name}'s {lacking} are neither restored nor written out")
+    print(len(written), "are written out", flush=True)
+
+
 left = check("first")
+check_what_is_written_out(left)
 if dice.random() < 0.4:
     lake = group.lake or f"{group.root}/new-lake"
     time.sleep(3)
