@@ -15,7 +15,7 @@ The count is for the last millisecond, of which a snapshot may have only the fir
 
 Where the rule is unsure it writes the report. So a file can have a last batch that nobody acknowledged, or one that its vehicle has sent again. A repeat can be dropped later, and a loss cannot be made good.
 
-**Erasures.** The file must not bring back what any history erased, and two histories give one number to different reports. An erasure therefore means a report only if that came first, by position or by date. It then means it by number, or wholly if it took all that the two histories shared. That is how a restore already treats another history's erasure.
+**Erasures.** The file must not bring back what any history erased, and two histories give one number to different reports. An erasure therefore means a report only if that came first, by position or by date. It then means it by number, or wholly if it took all that the two histories shared. That is how a restore already treats another history's erasure. The operator's list of endings counts too, which our first version missed: `left_behind_obeys_the_list_of_endings.py` found an erased report in the file.
 
 `inspect` also obeys the new group's later erasures. Our first plan was to ask the group for each session's count of erased reports. But a vehicle whose reports were all left behind has a count of 0 before its erasure and after, and a count has no date. So it reads the new group's backups, which `erase` waits for. If it cannot, it writes nothing, and says so.
 

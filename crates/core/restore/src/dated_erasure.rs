@@ -3,6 +3,7 @@
 use directory::Erasure;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
+use types::Ending;
 use wire::SessionId;
 
 use crate::Found;
@@ -18,6 +19,8 @@ pub struct DatedErasure {
     date: WallTime,
     /// As in [`directory::Asked`].
     all_before: GroupTime,
+    /// It is known to have taken every report that the vehicle had.
+    is_whole: bool,
 }
 
 fn first_asked_at(erasure: &Erasure) -> GroupTime {
@@ -35,13 +38,24 @@ impl DatedErasure {
             |it: &Erasure| it.below > 0 && it.asked == ForeignErasure::as_asked(it.below);
         erasures
             .filter(move |it| !is_translated(it))
-            .map(|it| Self {
-                session: it.session,
-                below: it.below.max(it.asked.below),
-                at: first_asked_at(it),
-                date: state.calendar.date_of(first_asked_at(it)),
-                all_before: it.asked.all_before,
-            })
+            .map(|it| Self::new(it, state.calendar.date_of(first_asked_at(it)), false))
+    }
+
+    /// Those in an operator's list of endings, which may be later than every source.
+    pub fn all_among(endings: &[Ending]) -> impl Iterator<Item = Self> {
+        let erased = endings.iter().filter_map(|it| it.erased);
+        erased.map(|it| Self::new(&it.erasure, it.date, it.is_whole))
+    }
+
+    fn new(erasure: &Erasure, date: WallTime, is_whole: bool) -> Self {
+        Self {
+            session: erasure.session,
+            below: erasure.below.max(erasure.asked.below),
+            at: first_asked_at(erasure),
+            date,
+            all_before: erasure.asked.all_before,
+            is_whole,
+        }
     }
 
     pub(crate) fn is(&self, erasure: &Erasure) -> bool {
@@ -53,7 +67,7 @@ impl DatedErasure {
     /// for all of the vehicle's.
     pub(crate) fn means(&self, report: Found, shared_reports: Option<u64>) -> bool {
         let came_first = report.position <= self.at || report.received <= self.date;
-        let is_for_all = shared_reports.is_some_and(|it| it <= self.below);
+        let is_for_all = self.is_whole || shared_reports.is_some_and(|it| it <= self.below);
         report.position < self.all_before || came_first && (report.seq < self.below || is_for_all)
     }
 }

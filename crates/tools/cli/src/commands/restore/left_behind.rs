@@ -119,7 +119,8 @@ pub(super) fn erasures_known_to(survey: &Survey<'_>) -> Vec<DatedErasure> {
     // Only a base has those that were in a log without its checkpoint.
     let bases = Vec::from_iter(survey.backups().map(Version::of_backup));
     let all = survey.versions.iter().chain(&bases);
-    Vec::from_iter(BTreeSet::from_iter(all.flat_map(Version::erasures)))
+    let all = (all.flat_map(Version::erasures)).chain(DatedErasure::all_among(&survey.endings));
+    Vec::from_iter(BTreeSet::from_iter(all))
 }
 
 impl Written {

@@ -36,6 +36,8 @@ pub(super) struct Survey<'a> {
     pub disks: Vec<StoppedDisk>,
     /// What each source has of each shard, whether or not the new group goes on from it.
     pub versions: Vec<Version>,
+    /// The lost group's, from the operator's list.
+    pub endings: Vec<api::Ending>,
     /// The shards that a store has a backup of.
     pub backed_up: BTreeSet<ShardId>,
     pub tags: Tags,
@@ -147,9 +149,9 @@ impl<'a> Survey<'a> {
             describe_damage(&damaged_files)
         );
         restore::keep_the_present_history(&mut bases, outranked);
-        if let Some(list) = &args.endings {
-            restore::take_listed_endings(&mut bases, &list.of_group(group)?);
-        }
+        let listed = args.endings.as_ref().map(|it| it.of_group(group));
+        let endings = listed.transpose()?.unwrap_or_default();
+        restore::take_listed_endings(&mut bases, &endings);
         found.retain(|id, _| bases.contains_key(id));
 
         let mut stores = stores_by_region(&found, sources, &record)?;
@@ -227,6 +229,7 @@ impl<'a> Survey<'a> {
             stores,
             disks,
             versions,
+            endings,
             tags,
             later,
             lost_stores: forgotten,

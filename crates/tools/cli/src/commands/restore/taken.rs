@@ -188,10 +188,12 @@ pub fn left_behind_on(
         let given = urls.iter().map(|it| Source::open(it.to_string(), None));
         let (stores, later) =
             left_behind::stores_and_erasures(paths, given.collect::<Result<_, _>>()?)?;
+        let listed = paths.endings().of_group(record.id)?;
+        let listed = Vec::from_iter(DatedErasure::all_among(&listed));
         let intake = Intake {
             lines: &taken.lines,
             counts,
-            erasures: [earlier, later].concat(),
+            erasures: [earlier, later, listed].concat(),
         };
         let stores = Vec::from_iter(stores.iter().map(|it| &it.store));
         let versions = survey::versions_in(&replicas);
