@@ -66,7 +66,9 @@ for name in "dispatch", "another":
 shutil.copytree(f"{group.dir}/credentials/dispatch.sender", f"{group.dir}/credentials/elsewhere.sender")
 for van in REPEATS:
     group.enroll(van)
+    group.binary = tracker  # No earlier release opens today's outbox.
     need(group.report(van, ["a"]), "acks")
+    group.binary = BINARY
 group.take_cold_copy()
 first = "send", "van", "--key", "17", "--setting", "door", "--payload", "unlock"
 
