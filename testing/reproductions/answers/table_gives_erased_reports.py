@@ -41,6 +41,8 @@ g.must("erase", "whole", "--yes")
 finish(g, f"sessions/{sessions['part']}/erase", {"below": 3})
 first_kept.update(whole=10, part=3)
 check("after two erasures")
+if faults:
+    verdict(True, faults[0])
 version = DeltaTable(root).version()
 is_trimmed = lambda: not glob.glob(f"{root}/_delta_log/{0:020}.json")
 wait_for("a checkpoint", lambda: check("from a checkpoint", "--keep", "1s") or is_trimmed())

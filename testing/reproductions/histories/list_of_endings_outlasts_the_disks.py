@@ -42,11 +42,13 @@ def begin_and_kill():
     return said
 
 
+if "split" in sys.argv:
+    # The parent's reports are then in coded pieces, which two disks cannot give back.
+    g.must("split", int(g.van[:4], 16))
+    need(g.report("van", ["private-in-the-child"], patience=60), "an ack")
 for name in "refitted", "bystander":
     g.enroll(name)
     need(g.report(name, ["kept"], patience=60), "an ack")
-if "split" in sys.argv:
-    g.must("split", int(g.van[:4], 16))
 ended = {"the revoked van": tracker(g, "van"), "the replaced tracker": tracker(g, "refitted")}
 g.await_health()
 if "restore" in sys.argv:
