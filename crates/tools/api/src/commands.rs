@@ -215,6 +215,18 @@ pub struct RefusedVehicle {
     pub error: String,
 }
 
+impl RefusedVehicle {
+    /// With the reason's own words.
+    pub fn new(session: SessionId, reason: Refused) -> Self {
+        let error = reason.to_string();
+        Self {
+            session,
+            reason,
+            error,
+        }
+    }
+}
+
 impl From<mail::Answer> for Commands {
     fn from(answer: mail::Answer) -> Self {
         let mut all = Self {
@@ -241,12 +253,11 @@ impl From<mail::Answer> for Commands {
             };
             all.commands
                 .extend(outcome.commands.into_iter().map(convert));
-            all.refused
-                .extend(outcome.refused.map(|reason| RefusedVehicle {
-                    session,
-                    reason,
-                    error: reason.to_string(),
-                }));
+            all.refused.extend(
+                outcome
+                    .refused
+                    .map(|reason| RefusedVehicle::new(session, reason)),
+            );
         }
         all
     }

@@ -1,9 +1,13 @@
 //! Whether a command is a repeat. It is signed once, and where nobody can tell whether it has been, it is refused.
 
-use std::{collections::HashMap, path::Path, sync::Once};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+    sync::Once,
+};
 
 use anyhow::{Context, bail};
-use api::commands::{Command, Commands, MAX_LIFE, Refused};
+use api::commands::{Command, Commands, MAX_LIFE, Refused, RefusedVehicle};
 use wire::SessionId;
 
 use super::first_dates::{Dates, First, FirstDates};
@@ -15,13 +19,14 @@ pub struct Repeats<'a> {
     record: FirstDates,
     /// Of the vehicles for which it has been signed.
     pub dates: HashMap<SessionId, Dates>,
+    /// The vehicles for which another command has been signed under its id.
+    taken: BTreeSet<SessionId>,
     /// See [`FirstDates::begin_ms`].
     begin_ms: Option<u64>,
     warning: Once,
 }
 
 impl<'a> Repeats<'a> {
-    /// Fails if another command has been signed under its id.
     pub fn load(
         command: &Command<'_>,
         sessions: &[SessionId],
@@ -29,24 +34,34 @@ impl<'a> Repeats<'a> {
     ) -> anyhow::Result<Self> {
         let record = FirstDates::of(command, folder);
         let unreadable = || format!("cannot read what has been sent from {}", folder.display());
-        let mut dates = HashMap::new();
+        let (mut dates, mut taken) = (HashMap::new(), BTreeSet::new());
         for (session, first) in record.load(sessions).with_context(unreadable)? {
             match first {
                 // A date from a clock that has since been mended would outrank the values that follow it.
                 First::Same(it) if it.issued_ms > times::now().0 => {}
                 First::Same(it) => _ = dates.insert(session, it),
-                First::Another => bail!(
-                    "session {session} has been sent another command with that id; use a new key for each command"
-                ),
+                First::Another => _ = taken.insert(session),
             }
         }
         Ok(Self {
             folder,
             dates,
+            taken,
             begin_ms: record.begin_ms().with_context(unreadable)?,
             record,
             warning: Once::new(),
         })
+    }
+
+    /// Takes out of `sessions` those whose id is taken, and refuses them as a mailbox that remembered it would.
+    pub fn refuse_the_taken(&self, sessions: &mut Vec<SessionId>) -> Commands {
+        let taken = sessions.extract_if(.., |it| self.taken.contains(it));
+        Commands {
+            refused: taken
+                .map(|it| RefusedVehicle::new(it, Refused::IdTaken))
+                .collect(),
+            ..Commands::default()
+        }
     }
 
     /// If so, whatever was signed before the folder's record began has expired.

@@ -108,6 +108,7 @@ impl Send {
             eprintln!("sending {id} to {}", text::count(sessions.len(), "vehicle"));
         }
         let mut tally = Tally::new(list, self.json && !self.wait);
+        tally.add(repeats.refuse_the_taken(&mut sessions))?;
         // One call ends by itself, and so needs no handler.
         let stop = match tally.list.is_from_a_file {
             true => stop_on_signals()?,
