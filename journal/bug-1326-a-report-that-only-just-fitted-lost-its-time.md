@@ -1,6 +1,6 @@
 # Bug 1326: a report that only just fitted its path lost its time
 
-Status: fixed in part. Found by a tester of clients. It is what bugs 1002 and 1040 left.
+Status: fixed but for a change of route. That is a limit, since [`made_ms` is a bound](made-ms-is-a-bound.md), and is then left out.
 
 A report within 12 bytes of the path's limit went without its age, and without the pointer to a newer urgent report. So did one of any length on its last try after a spell of loss. It was dated at its arrival, and `--newest` gave it.
 

@@ -1,6 +1,6 @@
 # Bug 1603: a packet that waited in a server was dated late
 
-Status: fixed in part. Found by a tester of clients.
+Status: fixed for whole seconds. The rest is a limit, since [`made_ms` is a bound](made-ms-is-a-bound.md).
 
 An age counts back from when the leader takes the report. A leader keeps a packet behind a gap for up to 3 s, and a receiver sends one again for up to 10 s, and neither added that wait to its ages.
 

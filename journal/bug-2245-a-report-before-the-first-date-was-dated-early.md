@@ -1,6 +1,6 @@
 # Bug 2245: a report from before its boot's first date was dated hours too early
 
-Status: open. Found by a tester of vehicles. Release 0.2.0 has it too.
+Status: fixed by [a later design](made-ms-is-a-bound.md). The rest of this entry is from before that.
 
 A report waited through a night with the tracker off. In the morning another was pushed before the first GNSS fix. After one more reset, that 60 s old report was dated 28,859 s ago.
 

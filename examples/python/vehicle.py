@@ -125,7 +125,7 @@ class Vehicle:
         self._may_answer_cookie = self._may_heed_busy = False
 
     def push(self, report, urgent=False, now=None):
-        """Given `now`, the group learns when it was made. Use a clock that runs on through reboots."""
+        """Given `now`, the group learns when it was made. Use a clock that is never set forward."""
         if not 1 <= len(report) <= wire.MAX_REPORT_BYTES:
             raise ValueError(f"a report is 1 to 1,024 bytes, not {len(report)}")
         if now is not None:

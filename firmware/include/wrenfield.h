@@ -107,8 +107,7 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
 
 /* The same, and the group learns that the report was made at `now_ms`, however long it waits. Time while the
- * device is off counts only if wrenfield_set_date is called before the first push of each boot. A report that is
- * pushed before that call, and still waits at the next boot, may be dated too early. */
+ * device is off counts only with wrenfield_set_date. */
 wrenfield_status wrenfield_push_at(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *report, size_t length);
 
 /* Urgent reports have a range of flash of their own, so that a full backlog cannot keep one out. Only the flash
@@ -208,8 +207,8 @@ void wrenfield_check_for_commands(wrenfield_vehicle *vehicle);
 bool wrenfield_inbox_is_idle(const wrenfield_vehicle *vehicle);
 
 /* Gives the true date, as from GNSS. The inbox then rejects a command that has expired, whatever a server says.
- * With no inbox it only dates reports, and any clock that runs while the device is off will do. A jump between two calls is
- * taken for a sleep, and so ages the reports that wait. */
+ * With no inbox it only dates reports, and any clock that runs while the device is off will do. Call it early in each
+ * boot, and whenever that clock is set. A jump between two calls is taken for a setting, and ages no report. */
 void wrenfield_set_date(wrenfield_vehicle *vehicle, uint64_t now_ms, uint64_t ms_since_1970);
 
 /* You define this. It is called only on a bug in the library, and must not return: reset the device. */

@@ -1229,7 +1229,7 @@ components:
       properties:
         seq: { type: integer, format: int64 }
         received_ms: { $ref: "#/components/schemas/Time" }
-        made_ms: { $ref: "#/components/schemas/Time", description: "When its vehicle says that it was made. It is left out unless that is before `received_ms`." }
+        made_ms: { $ref: "#/components/schemas/Time", description: "The latest that it can have been made, by its vehicle's count of how long it waited. If it is left out, the report may have been made at any time up to `received_ms`." }
         payload: { type: string, contentEncoding: base64 }
   responses:
     Progress:

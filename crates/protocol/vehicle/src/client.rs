@@ -193,7 +193,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     /// It tells the vehicle the date too, since that goes on through a sleep or a restart.
     fn now(&mut self) -> Duration {
         let now = self.started.elapsed();
-        self.vehicle.set_date(self.clock.date(now), now);
+        self.vehicle.set_steady_date(self.clock.date(now), now);
         now
     }
 

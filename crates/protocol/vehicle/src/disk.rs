@@ -17,7 +17,7 @@ use std::{
 use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey, VehicleCertificate};
 
 use crate::{
-    Damage, Flash, FlashError, FlashOutbox, Geometry, Outbox, PushError, Reading,
+    Clock, Damage, Flash, FlashError, FlashOutbox, Geometry, Outbox, PushError, Reading,
     flash::OVERHEAD_BYTES,
 };
 
@@ -217,6 +217,14 @@ impl Outbox for DiskOutbox {
 
     fn directory(&self) -> Option<&Path> {
         Some(&self.directory)
+    }
+
+    fn clock(&self) -> Clock {
+        self.outbox.clock()
+    }
+
+    fn save_clock(&mut self, clock: Clock) -> io::Result<()> {
+        self.change(|outbox| outbox.save_clock(clock))
     }
 
     fn handshake_key(&self) -> Option<SignedHandshakeKey> {

@@ -41,6 +41,7 @@
 mod age;
 #[cfg(feature = "std")]
 mod client;
+mod clock;
 mod collections;
 mod crowding;
 #[cfg(feature = "std")]
@@ -67,6 +68,7 @@ mod window;
 
 #[cfg(feature = "std")]
 pub use client::{Client, ClientError};
+pub use clock::Clock;
 #[cfg(feature = "std")]
 pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};

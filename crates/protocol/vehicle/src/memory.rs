@@ -4,7 +4,7 @@ use std::{collections::VecDeque, io};
 
 use wire::{Position, SignedHandshakeKey};
 
-use crate::{Outbox, PushError};
+use crate::{Clock, Outbox, PushError};
 
 /// An outbox that dies with its process. It holds no memory while empty.
 #[derive(Clone)]
@@ -13,6 +13,7 @@ pub struct MemoryOutbox {
     capacity: usize,
     position: Option<Position>,
     handshake_key: Option<Box<SignedHandshakeKey>>,
+    clock: Clock,
 }
 
 impl MemoryOutbox {
@@ -23,6 +24,7 @@ impl MemoryOutbox {
             capacity,
             position: None,
             handshake_key: None,
+            clock: Clock::default(),
         }
     }
 }
@@ -68,6 +70,15 @@ impl Outbox for MemoryOutbox {
             self.reports = VecDeque::new();
         }
         self.number_from(position)
+    }
+
+    fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    fn save_clock(&mut self, clock: Clock) -> io::Result<()> {
+        self.clock = clock;
+        Ok(())
     }
 
     fn handshake_key(&self) -> Option<SignedHandshakeKey> {

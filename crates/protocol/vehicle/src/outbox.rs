@@ -2,6 +2,8 @@
 
 use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey};
 
+use crate::Clock;
+
 /// A queue of unacknowledged reports. No key is ever kept in it, so a reboot means a handshake.
 ///
 /// A report's sequence number is its place in the queue, counted from [`Outbox::position`].
@@ -89,6 +91,16 @@ pub trait Outbox {
     #[cfg(feature = "std")]
     fn directory(&self) -> Option<&std::path::Path> {
         None
+    }
+
+    /// The last that was given to [`Outbox::save_clock`].
+    fn clock(&self) -> Clock {
+        Clock::default()
+    }
+
+    /// An outbox that keeps reports' times through a reboot must keep this too, or some may be dated too early.
+    fn save_clock(&mut self, _clock: Clock) -> Result<(), Self::Error> {
+        Ok(())
     }
 
     /// The last key given to [`Outbox::save_handshake_key`].

@@ -6,16 +6,18 @@ use super::{
     Flash, FlashError, reading,
     record::{Kind, Place, Records, Span, Tail, Written},
 };
+use crate::Clock;
 
 /// Earlier releases refuse flash that has such a checkpoint, so none of them can misread it, or send behind its back.
 const VERSION: u8 = 7;
-/// Releases 0.1.0 to 0.3.0 wrote the same fields under this.
+/// Releases 0.1.0 to 0.3.0 wrote the same fields under this, but never a clock.
 const EARLIER_VERSION: u8 = 6;
 /// With no spare sector, a mirror moves on while it has room for this many more, which it needs if the other's sector dies.
 const RESERVE: u32 = 3;
 pub const NO_DOUBT: u64 = u64::MAX;
 pub const POSITION_BYTES: usize = 8 + 16;
-/// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | renumberings 4 | has a position 1 | position | has a key 1 | key`
+/// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | renumberings 4 | has a position 1 | position | has a key 1 | key`,
+/// and then the clock, unless that is the default.
 const BYTES: usize = 1 + 8 + 8 + 8 + 8 + 4 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -31,6 +33,7 @@ pub struct Checkpoint {
     pub renumberings: u32,
     pub position: Option<Position>,
     pub handshake_key: Option<SignedHandshakeKey>,
+    pub clock: Clock,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -193,8 +196,8 @@ impl Checkpoints {
         if let Some(mirror) = self.mirrors[index].as_mut()
             && core::mem::take(&mut mirror.is_erased_after)
             && let end = mirror.end
-            && let last = (0..reserve).fold(end, |it, _| records.end(it, BYTES))
-            && records.has_room(last, BYTES)
+            && let last = (0..reserve).fold(end, |it, _| records.end(it, checkpoint.len()))
+            && records.has_room(last, checkpoint.len())
             && let Some(written) = self.write(end, checkpoint, records)
         {
             self.mirrors[index] = Some(written);
@@ -252,7 +255,8 @@ impl Checkpoints {
         checkpoint: &Checkpoint,
         records: &mut Records<impl Flash>,
     ) -> Option<Mirror> {
-        match records.write(place, Kind::Checkpoint, self.serial, &checkpoint.encode()) {
+        let body = &checkpoint.encode()[..checkpoint.len()];
+        match records.write(place, Kind::Checkpoint, self.serial, body) {
             Written::Well(end) => Some(Mirror {
                 serial: self.serial,
                 end,
@@ -282,8 +286,12 @@ impl Mirror {
 }
 
 impl Checkpoint {
-    fn encode(&self) -> [u8; BYTES] {
-        let (mut bytes, mut filled) = ([0; BYTES], 0);
+    fn len(&self) -> usize {
+        BYTES + Clock::BYTES * usize::from(self.clock != Clock::default())
+    }
+
+    fn encode(&self) -> [u8; BYTES + Clock::BYTES] {
+        let (mut bytes, mut filled) = ([0; _], 0);
         let mut put = |field: &[u8]| {
             bytes[filled..][..field.len()].copy_from_slice(field);
             filled += field.len();
@@ -303,6 +311,7 @@ impl Checkpoint {
         } else {
             reading::fill_with_pattern(&mut bytes[BYTES - SignedHandshakeKey::BYTES..], 0);
         }
+        bytes[BYTES..].copy_from_slice(&self.clock.to_bytes());
         bytes
     }
 
@@ -333,6 +342,7 @@ impl Checkpoint {
             renumberings,
             position: position_in(&position).filter(|_| has_position == 1),
             handshake_key: (has_key == 1).then(|| SignedHandshakeKey::from_bytes(&key)),
+            clock: take(bytes).map_or_else(Clock::default, |it| Clock::from_bytes(&it)),
         })
     }
 }

@@ -33,7 +33,7 @@ use record::{DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Wri
 use scan::Scan;
 use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
-use crate::{Outbox, PushError, Reading};
+use crate::{Clock, Outbox, PushError, Reading};
 
 /// A range of flash that the outbox has to itself, addressed from 0.
 pub trait Flash {
@@ -508,6 +508,17 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         }
         self.find_front();
         Ok(())
+    }
+
+    fn clock(&self) -> Clock {
+        self.state.clock
+    }
+
+    fn save_clock(&mut self, clock: Clock) -> Result<(), FlashError> {
+        self.save(Checkpoint {
+            clock,
+            ..self.state
+        })
     }
 
     fn handshake_key(&self) -> Option<SignedHandshakeKey> {

@@ -39,6 +39,7 @@ impl Scan {
             renumberings: 0,
             position: None,
             handshake_key: None,
+            clock: Default::default(),
         };
         let state = match saved {
             Some(saved) if saved.session != session => {

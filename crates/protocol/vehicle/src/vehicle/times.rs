@@ -1,4 +1,6 @@
 //! When reports were made, by the vehicle's own clock. Packets give only ages, so that clock need not be right.
+//!
+//! An age is a bound: the report is at least that old. So time counts only if it is known to have passed.
 
 use core::time::Duration;
 
@@ -8,10 +10,12 @@ use super::{
     Vehicle,
     note::{Note, Released},
 };
-use crate::Outbox;
+use crate::{Clock, Outbox};
 
 /// No two clocks are read at one moment, so a smaller jump between dates means nothing.
 const JITTER_MS: u64 = 100;
+/// A date that is further behind the last report than this is wrong. Both may have been rounded to seconds.
+const ROUNDING_MS: u64 = 2000;
 
 /// In seconds. A time of 0 means that none was given.
 #[derive(Default)]
@@ -20,9 +24,11 @@ pub(super) struct Times {
     at_boot_ms: u64,
     has_met_the_outbox: bool,
     has_date: bool,
-    /// The times of the reports that this boot made before it had a date, and how far that put the clock forward.
-    unset: [u32; 2],
-    set_by_ms: u64,
+    /// What the date was when `now` was zero, if that was told before it had met the outbox.
+    told_ms: Option<u64>,
+    clock: Clock,
+    /// The latest time that a report has, from this boot or another.
+    last_stamp: u32,
     /// When the last urgent report was pushed, by `now` and in microseconds, if that was in this boot.
     urgent_pushed_us: u64,
     /// How many of the last reports to be pushed were made after it, which dates in whole seconds may not show.
@@ -34,14 +40,40 @@ pub(super) struct Times {
 }
 
 impl Times {
+    pub fn new(clock: Clock) -> Self {
+        Self {
+            clock,
+            ..Self::default()
+        }
+    }
+
     pub fn at(&self, now: Duration) -> u32 {
-        seconds(self.at_boot_ms, now)
+        let told_ms = (self.told_ms.unwrap_or(0)).saturating_sub(self.clock.lead_ms);
+        seconds(self.at_boot_ms.max(told_ms), now)
+    }
+
+    /// Takes a date, as it was when `now` was zero. Says whether the [`Clock`] may have changed.
+    fn follow(&mut self, date_ms: u64, is_steady: bool) -> bool {
+        let at_boot_ms = date_ms.saturating_sub(self.clock.lead_ms);
+        let jump_ms = at_boot_ms.saturating_sub(self.at_boot_ms);
+        if !self.has_date && at_boot_ms.saturating_add(ROUNDING_MS) >= self.at_boot_ms {
+            self.clock.on_date(self.last_stamp, jump_ms);
+            (self.at_boot_ms, self.has_date) = (self.at_boot_ms + jump_ms, true);
+        } else if jump_ms < JITTER_MS {
+            return false;
+        } else if is_steady {
+            self.at_boot_ms = at_boot_ms;
+        } else {
+            self.clock.lead_ms += jump_ms;
+        }
+        true
     }
 
     /// Both times are rounded down, so a second less is never too old. Most reports then have no age, which costs no byte.
     pub fn age_of(&self, made: u32, now: Duration) -> u32 {
-        let set_by_ms = self.set_by_ms * u64::from((self.unset[0]..=self.unset[1]).contains(&made));
-        let by_its_clock = seconds(self.at_boot_ms.saturating_sub(set_by_ms), now);
+        let at = Duration::from_millis(self.at_boot_ms).saturating_add(now);
+        let behind = Duration::from_millis(self.clock.behind_ms(made));
+        let by_its_clock = seconds(0, at.saturating_sub(behind));
         let age_s = by_its_clock.saturating_sub(made).saturating_sub(1);
         // A greater one means that the clock has been set since.
         age_s * u32::from(made > 0 && age_s <= Making::MAX_AGE_S)
@@ -70,19 +102,38 @@ impl Times {
 }
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
-    /// Says what a clock that runs while the vehicle is off says at `now`. It need not be right, and only ever counts forward.
-    /// Call it before the first push of each boot. Without it, time while off is not counted, so reports from before then
-    /// are dated later than they were made. One that is pushed before the call, and outlives the boot, may be dated too early.
-    /// A jump between two calls is taken for a sleep, so keep to one clock, and do not set it.
+    /// Says what a clock that runs while the vehicle is off says at `now`. It need not be right. Without it, time while off
+    /// is not counted, so reports from before then are dated later than they were made. Call it early in each boot.
+    /// A jump between two calls is taken for a setting of that clock, and ages no report.
     pub fn set_date(&mut self, date: Duration, now: Duration) {
-        let at_boot_ms = date.saturating_sub(now).as_millis() as u64;
-        let is_first = !core::mem::replace(&mut self.times.has_date, true);
-        if !is_first && at_boot_ms.abs_diff(self.times.at_boot_ms) < JITTER_MS {
+        self.take_date(date, now, false);
+    }
+
+    /// The same, by a clock that is never set. A jump is then a sleep through which `now` stood still, and it counts.
+    pub fn set_steady_date(&mut self, date: Duration, now: Duration) {
+        self.take_date(date, now, true);
+    }
+
+    fn take_date(&mut self, date: Duration, now: Duration, is_steady: bool) {
+        let date_ms = date.saturating_sub(now).as_millis() as u64;
+        // The urgent outbox may be yet to come.
+        if !self.times.has_met_the_outbox && self.times.told_ms.is_none() {
+            self.times.told_ms = Some(date_ms);
             return;
-        } else if is_first && self.times.unset[0] > 0 {
-            self.times.set_by_ms = at_boot_ms.saturating_sub(self.times.at_boot_ms);
         }
-        self.times.at_boot_ms = self.times.at_boot_ms.max(at_boot_ms);
+        self.date(now);
+        self.follow_date(date_ms, is_steady);
+    }
+
+    fn follow_date(&mut self, date_ms: u64, is_steady: bool) {
+        if self.times.follow(date_ms, is_steady) && self.pending() > 0 {
+            self.store_clock();
+        }
+    }
+
+    /// If that fails, it is tried again at the next push.
+    fn store_clock(&mut self) -> bool {
+        self.outbox.clock() == self.times.clock || self.outbox.save_clock(self.times.clock).is_ok()
     }
 
     #[cfg(feature = "std")]
@@ -93,7 +144,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// The time by the vehicle's clock, which after a boot goes on from its last report at least.
     pub(super) fn date(&mut self, now: Duration) -> u32 {
         if !core::mem::replace(&mut self.times.has_met_the_outbox, true) {
+            if self.pending() == 0 {
+                self.times.clock = Clock::default();
+            }
             self.recall_times(now);
+            if let Some(date_ms) = self.times.told_ms.take() {
+                self.follow_date(date_ms, false);
+            }
         }
         self.times.at(now)
     }
@@ -125,8 +182,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         // Holes that were given up may have brought the end nearer.
         self.times.newer = ((held.end as u32).wrapping_sub(newer_from) as i32).max(0) as u32;
         let last = last.max(self.urgent_outbox().and_then(last_made));
-        let at_boot_ms =
-            (1000 * u64::from(last.unwrap_or(0))).saturating_sub(now.as_millis() as u64);
+        self.times.last_stamp = last.unwrap_or(0);
+        let at_least_ms = last.map_or(0, |it| self.times.clock.at_least_ms(it));
+        let at_boot_ms = at_least_ms.saturating_sub(now.as_millis() as u64);
         self.times.at_boot_ms = self.times.at_boot_ms.max(at_boot_ms);
     }
 
@@ -157,14 +215,16 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         places.map_or(0, |it| it + Making::SURE * u32::from(is_sure))
     }
 
-    /// The same, for a report that is being pushed.
+    /// The time for a report that is being pushed. It is 0 if a later boot could take it for earlier than it is.
     pub(super) fn date_report(&mut self, now: Duration) -> u32 {
-        let date = self.date(now);
+        let stamp = self.date(now);
+        self.times.last_stamp = self.times.last_stamp.max(stamp);
         if !self.times.has_date {
-            let first = Some(self.times.unset[0]).filter(|it| *it > 0);
-            self.times.unset = [first.unwrap_or(self.times.at(now)), date];
+            // With no other report to spare, the guess need not change from boot to boot.
+            let first = if self.pending() == 0 { 1 } else { stamp };
+            self.times.clock.guess(first);
         }
-        date
+        stamp * u32::from(self.store_clock())
     }
 }
 

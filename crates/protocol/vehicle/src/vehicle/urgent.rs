@@ -336,7 +336,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             let _ = self.outbox.position().map(|it| self.outbox.number_from(it));
             let _ = self.finish_release();
         }
-        let (waiting, made) = (self.urgent_reports(), self.date_report(now));
+        // It needs a time whatever fails, since that orders it among the others.
+        let made = self.date_report(now).max(self.date(now));
+        let waiting = self.urgent_reports();
         let newer_from = self.held().end;
         let pushed = self
             .urgent_mut()

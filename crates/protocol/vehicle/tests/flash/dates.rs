@@ -1,6 +1,6 @@
 //! The dates of reports, through the faults that the reports survive.
 
-use wrenfield_vehicle::Outbox;
+use wrenfield_vehicle::{Clock, Outbox};
 
 use crate::chip::{Chip, Misread};
 
@@ -60,6 +60,14 @@ fn the_last_dated_report_is_found_on_every_lap_and_past_holes() {
             assert_eq!(outbox.last_dated(latest), last, "{nth}");
         }
     }
+}
+
+#[test]
+fn the_clock_outlasts_a_boot() {
+    let bytes = core::array::from_fn(|at| at as u8);
+    let (mut outbox, chip) = holding(&reports(), 8).boot();
+    outbox.save_clock(Clock::from_bytes(&bytes)).unwrap();
+    assert_eq!(chip.copy().boot().0.clock().to_bytes(), bytes);
 }
 
 #[test]

@@ -200,9 +200,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "dated late"]
-    fn known_issue_1603_so_they_do_by_part_of_a_second() {
-        assert!(age_added_by(9 * HOLD) >= 8 * HOLD, "dated late");
+    fn part_of_a_second_is_left_out_so_that_no_report_is_dated_before_it_was_made() {
+        assert_eq!(age_added_by(Duration::from_millis(1999)).as_secs(), 1);
     }
 
     fn age_added_by(wait: Duration) -> Duration {
