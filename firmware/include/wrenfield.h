@@ -23,7 +23,7 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[560];
+    uint64_t opaque[584];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */

@@ -26,7 +26,7 @@ pub struct Vehicle {
 }
 
 const _: () = assert!(
-    size_of::<Vehicle>() <= size_of::<[u64; 560]>() && align_of::<Vehicle>() <= align_of::<u64>()
+    size_of::<Vehicle>() <= size_of::<[u64; 584]>() && align_of::<Vehicle>() <= align_of::<u64>()
 );
 
 /// `wrenfield_status`: what a datagram meant or, if negative, why a call failed.

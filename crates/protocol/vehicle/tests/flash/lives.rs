@@ -386,3 +386,9 @@ fn a_tracker_delivers_after_misreads_refused_writes_delayed_packets_and_decayed_
     use Fault::*;
     assert_delivers_after(&[Misreads, RefusedWrites, Delays, DecayedReports]);
 }
+
+#[test]
+fn a_tracker_delivers_after_power_cuts_sleeping_chips_refused_writes_and_delayed_packets() {
+    use Fault::*;
+    assert_delivers_after(&[PowerCuts, Sleeps, RefusedWrites, Delays]);
+}
