@@ -20,9 +20,9 @@ The random lives in `tests/flash/lives.rs` had no urgent reports, so they were g
 
 **An outbox that is open has been proven.** Flash that shows no checkpoint must read back a write in `open`. Before, it passed for blank until its first write, and an urgent outbox that seemed blank had the vehicle renumbered.
 
-**The write goes to a sector that has no reports** ([bug 2045](bug-2045-misreads-from-a-boot-erased-the-outbox.md)). The first sector holds at most one of the two checkpoints, so it costs no room. From five sectors up the middle one is kept empty too.
+**The write goes to a sector that has no reports** ([bug 2045](bug-2045-misreads-from-a-boot-erased-the-outbox.md)). That is the first, and from 16 sectors up the middle one too. With only four, the first must be lent to one of the two checkpoints.
 
-**A checkpoint is erased only when the other has just been read.** The last resort of writing over the only one is gone. The middle sector takes its place. Four sectors have none to spare, so there each mirror keeps room for three more checkpoints.
+**A checkpoint is erased only when the other has just been read.** The last resort of writing over the only one is gone. The first sector is the spare that takes its place. Four sectors have none to spare, so there each mirror keeps room for three more checkpoints.
 
 **The outbox's version is 7,** so no earlier release can run between two runs of this one. A note of this release therefore lists every place that its urgent report may have, and the group's count decides across a hole. That replaced the anchors, and the second form of dated report. Neither had been released.
 
@@ -48,6 +48,7 @@ The random lives in `tests/flash/lives.rs` had no urgent reports, so they were g
 - Removing the overwrite was meant to end bug 3007. The lives were still renumbered, since a checkpoint's second pass erased the newest sector, which alone showed how far the front had got.
 - Bug 1043 was to stay as a limit that only renumbers. One life lost a sound report to it: with a hole as well, the count was out by one.
 - A push that failed in an empty outbox kept the whole ring from the mirrors, and three lives never emptied.
+- The first sector at first held a checkpoint in flash of any size, so that it cost no room, and the middle one was a stake from five sectors up. Each fault alone passed. Power cuts, refused writes and boots that misread, all together, renumbered 15 of the first 424 lives: one fault left the only checkpoint in the stake, and the next erased it.
 
 ## What is left
 

@@ -57,7 +57,7 @@ typedef struct {
     void (*flash_write)(void *context, uint32_t address, const uint8_t *bytes, size_t length);
     void (*flash_erase)(void *context, uint32_t sector_address);
     uint32_t sector_bytes; /* a power of two, from 2,048 */
-    uint32_t sectors;      /* at least 4, of which two hold no reports; with 5 or more a third is a spare */
+    uint32_t sectors;      /* at least 4, of which two hold no reports; nor does a third from 5, or a fourth from 16 */
     uint32_t write_bytes;  /* the least that can be written: a power of two, up to 32 */
 
     /* For a private key that stays in a secure element; otherwise null. Writes the X25519 (RFC 7748) of that

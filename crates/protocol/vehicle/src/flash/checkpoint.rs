@@ -116,6 +116,7 @@ impl Checkpoints {
         // they are holes, which the next ack releases again. The sectors `in_use` show how many.
         let durable = self.durable_front.unwrap_or(0);
         let passes = [(durable, Some(ring)), (checkpoint.front, in_use)];
+        let mut saved = Err(FlashError::NotWritten);
         for (front, in_use) in passes {
             self.serial += 1;
             // A power cut must not leave a mirror part erased and yet the latest, nor the only copy in a stake.
@@ -133,10 +134,19 @@ impl Checkpoints {
             self.put_older_first();
             if self.serial_of(1) == Some(self.serial) {
                 (self.durable_front, self.are_current) = (Some(checkpoint.front), true);
-                return Ok(());
+                saved = Ok(());
+                if !self.is_only_staked(records) {
+                    break;
+                }
             }
         }
-        Err(FlashError::NotWritten)
+        saved
+    }
+
+    /// Whether a boot that misreads could erase every copy of the latest.
+    pub fn is_only_staked(&self, records: &Records<impl Flash>) -> bool {
+        let mut mirrors = self.mirrors.iter().flatten();
+        mirrors.all(|it| Some(it.serial) < self.serial_of(1) || records.is_stake(it.end.sector))
     }
 
     /// Gives a mirror that has been lost a sector again, if one is free. `checkpoint` must be the latest.
@@ -153,7 +163,7 @@ impl Checkpoints {
         }
     }
 
-    /// Moves the mirror in `sector` to the first, which reports may not have. Says whether it did.
+    /// With no spare, moves the mirror in `sector` to the stake, which reports may not have. Says whether it did.
     pub fn vacate(
         &mut self,
         sector: u32,
@@ -162,7 +172,7 @@ impl Checkpoints {
         records: &mut Records<impl Flash>,
     ) -> bool {
         let is_staked = |it: &Mirror| records.is_stake(it.end.sector);
-        if !records.is_stake(0)
+        if records.has_spare()
             || self.mirrors.iter().flatten().any(is_staked)
             || !self.is_free(0, checkpoint.front, in_use, records)
         {
@@ -192,7 +202,7 @@ impl Checkpoints {
         records: &mut Records<F>,
     ) {
         let other = self.mirrors[1 - index];
-        let reserve = RESERVE * u32::from(records.spare().is_none() && other.is_some());
+        let reserve = RESERVE * u32::from(!records.has_spare() && other.is_some());
         if let Some(mirror) = self.mirrors[index].as_mut()
             && core::mem::take(&mut mirror.is_erased_after)
             && let end = mirror.end
@@ -205,18 +215,17 @@ impl Checkpoints {
         }
         // It moves on through the free sectors, so that it wears none more than the rest.
         let own = self.mirrors[index].map(|mirror| mirror.end.sector);
-        let spare = records.spare();
-        let is_last_resort = |it| {
-            Some(it) == spare
-                || it == 0 && spare.is_some() && other.map(|it| it.end.sector) == spare
-        };
-        let ring = || records.sectors_after(own.unwrap_or(records.geometry.sectors - 1));
-        let (first, last) = (ring(), ring());
-        let first = first.filter(|it| !is_last_resort(*it));
-        for sector in first.chain(last.filter(|it| is_last_resort(*it))) {
-            let is_own = Some(sector) == own;
+        let ring = records.sectors_after(own.unwrap_or(records.geometry.sectors - 1));
+        let in_turn = [false, true].map(|is_stake| ring.clone().map(move |it| (it, is_stake)));
+        for (sector, is_stake) in in_turn.into_iter().flatten() {
+            if records.is_stake(sector) != is_stake {
+                continue;
+            }
+            // A copy in a stake may be erased by the next boot, so it is relied on only once it has taken a later write.
+            let is_staked = other.is_some_and(|it| records.is_stake(it.end.sector));
+            let (is_own, theirs) = (Some(sector) == own, self.serial_of(1 - index));
             if is_own
-                && self.serial_of(1 - index) >= self.serial_of(index)
+                && (theirs > self.serial_of(index) || theirs == self.serial_of(index) && !is_staked)
                 && other.is_some_and(|it| it.can_be_read(records))
             {
                 self.mirrors[index] = None;

@@ -71,7 +71,7 @@ pub trait Flash {
 pub struct Geometry {
     /// What one erasure clears: a power of two, from 2,048.
     pub sector_bytes: u32,
-    /// At least 4, of which two hold no reports. With 5 or more, a third is a spare.
+    /// At least 4, of which two hold no reports. With 5 or more a third is a spare, and with 16 a fourth.
     pub sectors: u32,
     /// The least that can be written: a power of two, up to 32.
     pub write_bytes: u32,
@@ -147,7 +147,7 @@ pub struct FlashOutbox<F> {
 
 impl<F: Flash> FlashOutbox<F> {
     /// Flash that is blank, or holds junk, is an empty outbox once it has proved that it is not misreading.
-    /// Nothing is written to any other.
+    /// Any other is written to only if a fault has left it no safe checkpoint.
     pub fn open(flash: F, owner: &VehicleCertificate) -> Result<Self, FlashError> {
         if flash.geometry().usable_bytes().is_none() || flash.geometry().sectors < 4 {
             return Err(FlashError::Geometry);
@@ -174,8 +174,9 @@ impl<F: Flash> FlashOutbox<F> {
             front_hint: scan.front_hint,
             cursor: Cell::new((scan.state.front, scan.front_hint)),
         };
-        if outbox.checkpoints.durable_front.is_none() && outbox.records.flash.can_misread() {
-            // This only spares the next boot the proof.
+        if outbox.checkpoints.is_only_staked(&outbox.records) && outbox.records.flash.can_misread()
+        {
+            // So that the next boot need stake nothing. It works without this.
             let _ = outbox.save(outbox.state);
         }
         Ok(outbox)
@@ -278,12 +279,10 @@ impl<F: Flash> FlashOutbox<F> {
         let (mut full, mut failed) = (0, 0);
         for sector in self.records.sectors_after(self.head.sector) {
             let is_in_use = !self.is_empty() && self.in_use().contains(sector);
-            // An empty outbox leaves the mirrors be, which spares the first sector, unless it has few others.
-            let may_move = !is_in_use && (!self.is_empty() || self.records.geometry.sectors < 7);
             let (mirrors, records) = (&mut self.checkpoints, &mut self.records);
             if records.is_stake(sector)
                 || mirrors.are_in(sector)
-                    && !(may_move && mirrors.vacate(sector, &self.state, in_use, records))
+                    && (is_in_use || !mirrors.vacate(sector, &self.state, in_use, records))
             {
                 continue;
             }

@@ -109,7 +109,7 @@ impl<F: Flash> Records<F> {
     }
 
     /// Every sector, ending with `sector` itself.
-    pub fn sectors_after(&self, sector: u32) -> impl Iterator<Item = u32> + use<F> {
+    pub fn sectors_after(&self, sector: u32) -> impl Iterator<Item = u32> + Clone + use<F> {
         (sector + 1..self.geometry.sectors).chain(0..=sector)
     }
 

@@ -1,18 +1,26 @@
 //! Flash that shows no checkpoint may be new, or may be misreading. Only a write can tell, and a chip that misreads may
 //! still erase. So the write goes to a *stake*: a sector that the ring of reports never uses.
 //!
-//! The first sector is one, and may hold one of the two checkpoints. With five sectors or more the middle one is another,
-//! for when the first is dead. It is also the *spare*, which takes the place of a checkpoint's sector that dies in a full flash.
+//! The first sector is one. It is also the *spare*, which a checkpoint takes only if it has nowhere else to go. Four
+//! sectors have none to spare, so there it is lent to a checkpoint whenever the reports need two.
 
 use super::{Flash, FlashError, reading, record::Records, scan::Scan};
 
+/// With so many sectors the middle one is a second stake, for when the first is dead.
+const SECTORS_FOR_TWO: u32 = 16;
+
 impl<F: Flash> Records<F> {
     pub fn is_stake(&self, sector: u32) -> bool {
-        sector == 0 && self.flash.can_misread() || self.spare() == Some(sector)
+        self.stakes().contains(&Some(sector))
     }
 
-    pub fn spare(&self) -> Option<u32> {
-        (self.geometry.sectors > 4).then_some(self.geometry.sectors / 2)
+    pub fn has_spare(&self) -> bool {
+        self.geometry.sectors > 4
+    }
+
+    fn stakes(&self) -> [Option<u32>; 2] {
+        let has_two = self.geometry.sectors >= SECTORS_FOR_TWO && self.flash.can_misread();
+        [Some(0), has_two.then_some(self.geometry.sectors / 2)]
     }
 
     /// Fails unless the chip reads back what is written to it. `scan` found no checkpoint.
@@ -25,8 +33,9 @@ impl<F: Flash> Records<F> {
         };
         let spent = (0..self.geometry.sectors).find(is_spent);
         // Earlier releases put reports in the stakes too.
-        let stakes =
-            [Some(0), self.spare()].map(|it| it.filter(|it| !self.has_reports_from(0, *it)));
+        let stakes = self
+            .stakes()
+            .map(|it| it.filter(|it| !self.has_reports_from(0, *it)));
         let mut sectors = stakes.into_iter().chain([spent]).flatten();
         let answers = sectors.any(|sector| {
             let answers = reading::answers(&mut self.flash, sector * self.geometry.sector_bytes);

@@ -179,7 +179,7 @@ fn a_chip_that_reads_as_erased_for_any_spell_may_refuse_reports_but_loses_none()
 /// Bug 2045. Its ring has been round, so the reports and the checkpoints are anywhere that they can be.
 #[test]
 fn a_chip_that_misreads_throughout_a_boot_is_not_taken_for_blank_and_loses_nothing() {
-    for (sectors, earlier) in [4, 5, 12]
+    for (sectors, earlier) in [4, 5, 12, 16]
         .into_iter()
         .flat_map(|it| (0..40).map(move |n| (it, 5 * n)))
     {
@@ -191,7 +191,7 @@ fn a_chip_that_misreads_throughout_a_boot_is_not_taken_for_blank_and_loses_nothi
         outbox.number_from(Position::default()).unwrap();
         while outbox.push(&report(outbox.len())).is_ok() {}
         assert!(
-            outbox.len() > 9 * (sectors as usize - 4),
+            outbox.len() > 9 * (sectors as usize - 4 - usize::from(sectors == 16)),
             "{sectors} {earlier}"
         );
         for byte in [0, 0x5a, 0xff] {
@@ -292,6 +292,16 @@ fn a_new_chip_works_with_worn_cells_in_both_of_the_sectors_that_are_staked() {
     chip.stuck.extend(cells.map(|at| (at, 0xff)));
 
     chip.boot().0.push(b"north").unwrap();
+}
+
+#[test]
+fn a_new_chip_with_a_dead_first_sector_works_if_it_has_a_second_stake_and_is_otherwise_refused() {
+    let opens = [15, 16].map(|sectors| {
+        let mut chip = Chip::new(sectors, 8);
+        chip.stuck.extend((0..2048).map(|at| (at, 0xff)));
+        FlashOutbox::open(chip.powered(), &OWNER).map(|mut it| it.push(b"north").is_ok())
+    });
+    assert_eq!(opens, [Err(FlashError::NotWritten), Ok(true)]);
 }
 
 /// Bug 2352.

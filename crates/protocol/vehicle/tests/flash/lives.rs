@@ -64,11 +64,17 @@ impl Life {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut group = Group::new(1, Duration::from_secs(3600));
         let credentials = group.enroll();
-        let sectors = rng.random_range(4..9);
+        // Four have no spare, so a power cut can leave their only checkpoint where a boot that misreads erases it.
+        let least = 4 + u32::from(
+            [Fault::PowerCuts, Fault::Sleeps]
+                .iter()
+                .all(|it| faults.contains(it)),
+        );
+        let sectors = rng.random_range(least..9);
         let (outbox, chip) = Chip::new(sectors, *[1, 8, 32].choose(&mut rng).unwrap()).boot();
         let (mut vehicle, mut chips) = (Vehicle::new(credentials.clone(), outbox), vec![chip]);
         if has_urgent {
-            let (outbox, chip) = Chip::new(4, 8).boot();
+            let (outbox, chip) = Chip::new(least, 8).boot();
             vehicle.set_urgent_outbox(outbox).unwrap();
             chips.push(chip);
         }
@@ -385,6 +391,11 @@ fn a_tracker_delivers_after_refused_writes_and_delayed_packets() {
 fn a_tracker_delivers_after_misreads_refused_writes_delayed_packets_and_decayed_reports() {
     use Fault::*;
     assert_delivers_after(&[Misreads, RefusedWrites, Delays, DecayedReports]);
+}
+
+#[test]
+fn a_tracker_delivers_after_sleeping_chips_and_refused_writes() {
+    assert_delivers_after(&[Fault::Sleeps, Fault::RefusedWrites]);
 }
 
 #[test]
