@@ -149,16 +149,28 @@ impl Checkpoints {
         mirrors.all(|it| Some(it.serial) < self.serial_of(1) || records.is_stake(it.end.sector))
     }
 
-    /// Gives a mirror that has been lost a sector again, if one is free. `checkpoint` must be the latest.
+    /// Gives a sector, if one is free, to a mirror that has been lost or has taken the spare. `checkpoint` must be the latest.
     pub fn replace_lost_mirror(
         &mut self,
         checkpoint: &Checkpoint,
         in_use: Option<Span>,
         records: &mut Records<impl Flash>,
     ) {
-        if self.mirrors[0].is_none() {
+        let is_in_spare = |it: &Mirror| records.has_spare() && records.is_stake(it.end.sector);
+        let mut sectors = 0..records.geometry.sectors;
+        let is_vacant = |it| {
+            !records.is_stake(it)
+                && !self.are_in(it)
+                && self.is_free(it, checkpoint.front, in_use, records)
+        };
+        if let Some(index) = (0..2).find(|it| self.mirrors[*it].as_ref().is_none_or(is_in_spare))
+            && (self.mirrors[index].is_none() || sectors.any(is_vacant))
+        {
+            self.mirrors[index]
+                .iter_mut()
+                .for_each(|it| it.is_erased_after = false);
             self.serial += 1;
-            self.write_mirror(0, checkpoint, checkpoint.front, in_use, records);
+            self.write_mirror(index, checkpoint, checkpoint.front, in_use, records);
             self.put_older_first();
         }
     }

@@ -29,7 +29,7 @@ use core::cell::Cell;
 use checkpoint::{Checkpoint, Checkpoints, NO_DOUBT};
 #[cfg(feature = "std")]
 pub(crate) use record::OVERHEAD_BYTES;
-use record::{DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Written};
+use record::{Buffer, DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Written};
 use scan::Scan;
 use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
@@ -211,6 +211,16 @@ impl<F: Flash> FlashOutbox<F> {
             self.front_hint
         });
         records.filter(move |record| record.kind == Kind::Report && record.serial == serial)
+    }
+
+    #[inline(never)] // Firmware has room for one copy, and not for one for each caller.
+    fn read<'b>(&self, index: usize, buffer: &'b mut Buffer) -> Option<(&'b [u8], u32)> {
+        let serial = self.state.front + index as u64;
+        let (record, length) = self
+            .copies(serial)
+            .find_map(|it| Some((it, self.records.body(&it, buffer)?.len())))?;
+        self.cursor.set((serial, record.place));
+        record.report_in(&buffer[..length])
     }
 
     /// If the front report cannot be found the hint stays behind it, which only keeps more sectors.
@@ -400,14 +410,8 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
 
     #[inline(never)] // Its buffer must not be on the stack of a caller that goes on to check a signature.
     fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
-        let (serial, buffer) = (self.state.front + index as u64, &mut [0; _]);
-        for record in self.copies(serial) {
-            if let Some((report, made)) = self.records.report(&record, buffer) {
-                self.cursor.set((serial, record.place));
-                return Some(read(report, made));
-            }
-        }
-        None
+        let buffer = &mut [0; _];
+        (self.read(index, buffer)).map(|(report, made)| read(report, made))
     }
 
     /// It looks twice, with a checkpoint read between, so no one spell of misreads can spoil both looks.
@@ -435,7 +439,8 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         for record in sectors.flat_map(|it| self.records.in_sector(it)) {
             if record.has_date
                 && held.contains(&record.serial)
-                && let Some((_, made)) = self.records.report(&record, buffer)
+                && let Some(body) = self.records.body(&record, buffer)
+                && let Some((_, made)) = record.report_in(body)
                 && (1..=latest).contains(&made)
             {
                 last = last.max(Some(((record.serial - held.start) as usize, made)));

@@ -73,6 +73,17 @@ pub struct Record {
     pub end: Place,
 }
 
+impl Record {
+    /// The report in its body, and the time, which is 0 if it has none.
+    pub fn report_in<'b>(&self, body: &'b [u8]) -> Option<(&'b [u8], u32)> {
+        if !self.has_date {
+            return Some((body, 0));
+        }
+        let (made, report) = body.split_first_chunk()?;
+        Some((report, u32::from_le_bytes(*made)))
+    }
+}
+
 pub enum Written {
     /// And the next record may go here.
     Well(Place),
@@ -185,16 +196,6 @@ impl<F: Flash> Records<F> {
         let bytes = &mut buffer[..record.length + CHECKSUM_BYTES];
         self.read_checked::<CHECKSUM_BYTES>(address, body_salt(address, record.serial), bytes)?;
         Some(&buffer[..record.length])
-    }
-
-    /// A report and its time, which is 0 if it has none.
-    pub fn report<'b>(&self, record: &Record, buffer: &'b mut Buffer) -> Option<(&'b [u8], u32)> {
-        let body = self.body(record, buffer)?;
-        if !record.has_date {
-            return Some((body, 0));
-        }
-        let (made, report) = body.split_first_chunk()?;
-        Some((report, u32::from_le_bytes(*made)))
     }
 
     pub fn tail(&self, place: Place) -> Tail {

@@ -4,7 +4,13 @@
 //! The first sector is one. It is also the *spare*, which a checkpoint takes only if it has nowhere else to go. Four
 //! sectors have none to spare, so there it is lent to a checkpoint whenever the reports need two.
 
-use super::{Flash, FlashError, reading, record::Records, scan::Scan};
+use super::{
+    Flash, FlashError,
+    checkpoint::NO_DOUBT,
+    reading,
+    record::{Kind, Records},
+    scan::Scan,
+};
 
 /// With so many sectors the middle one is a second stake, for when the first is dead.
 const SECTORS_FOR_TWO: u32 = 16;
@@ -26,10 +32,15 @@ impl<F: Flash> Records<F> {
     /// Fails unless the chip reads back what is written to it. `scan` found no checkpoint.
     pub fn prove_that_it_answers(&mut self, scan: &Scan) -> Result<(), FlashError> {
         // A worn chip may have no other sector left than one whose reports a mark has released. The head's may have that mark.
+        let has_mark = scan.state.position.is_some() && scan.state.doubtful_from == NO_DOUBT;
         let is_spent = |it: &u32| {
-            *it != scan.head.sector
-                && self.has_reports_from(0, *it)
-                && !self.has_reports_from(scan.state.front, *it)
+            let last = self
+                .in_sector(*it)
+                .filter(|it| it.kind == Kind::Report)
+                .last();
+            has_mark
+                && *it != scan.head.sector
+                && last.is_some_and(|it| it.serial < scan.state.front)
         };
         let spent = (0..self.geometry.sectors).find(is_spent);
         // Earlier releases put reports in the stakes too.

@@ -307,7 +307,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         // A packet's last report is taken for its newest, so none that was made after the urgent one goes ahead of it.
         let urgent_made = self.with_urgent(|_, made| made).unwrap_or(u32::MAX);
         // Only the last of several has a count of the reports that followed it.
-        let is_counted = self.urgent_reports() < 2;
+        let is_counted = self.urgent_reports() < 2 || !self.has_urgent();
         let mut take_all = |push: &mut dyn FnMut(&[u8], u32) -> bool| {
             let mut take = |end: Position, it: &[u8], made| {
                 if is_tight {

@@ -132,9 +132,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             urgent.store(Note::Waiting(Waiting::UNSENT))?;
         }
         let footnote = (urgent.outbox.handshake_key()).and_then(Footnote::in_place_of);
-        if let Some(it) =
-            footnote.filter(|it| urgent.saved_at().is_some() || !urgent.has_place(it.end))
-        {
+        if let Some(it) = footnote {
+            // The power failed between the two.
+            if urgent.saved_at().is_none() && urgent.has_place(it.end) && !urgent.outbox.is_empty()
+            {
+                let _ = urgent.store(Note::Saved(it.end));
+            }
             self.catch_up_with(it)?;
         }
         // The power failed in the last push, so every ordinary report is older.
