@@ -49,6 +49,9 @@ The random lives in `tests/flash/lives.rs` had no urgent reports, so they were g
 - Bug 1043 was to stay as a limit that only renumbers. One life lost a sound report to it: with a hole as well, the count was out by one.
 - A push that failed in an empty outbox kept the whole ring from the mirrors, and three lives never emptied.
 - The first sector at first held a checkpoint in flash of any size, so that it cost no room, and the middle one was a stake from five sectors up. Each fault alone passed. Power cuts, refused writes and boots that misread, all together, renumbered 15 of the first 424 lives: one fault left the only checkpoint in the stake, and the next erased it.
+- Those lives also showed that two urgent reports which were set aside held back the ordinary ones, in a flood of empty packets.
+
+The Cortex-M4 example grew from 125,576 bytes to 130,512, with [the clock](made-ms-is-a-bound.md). That leaves under 600 of its 128 KiB.
 
 ## What is left
 
