@@ -151,7 +151,7 @@ pub enum Change {
     Stops(#[serde(serialize_with = "since_v3::variant")] Stops),
     /// Comes before [`Self::HoldAll`], so that a reader which has had a result does not miss it under its new number.
     NoteFirstNumbers(#[serde(serialize_with = "since_v4::variant")] ()),
-    /// Fixes [`Mailbox::unlisted_until`], before the mailbox forgets or bars anything more.
+    /// Fixes `Mailbox::unlisted_until`, before the mailbox forgets or bars anything more.
     NoteUnlisted(#[serde(serialize_with = "since_v4::variant")] SessionId),
 }
 
