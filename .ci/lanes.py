@@ -16,6 +16,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "testing/scheduler"))
 
+import costs
 from scheduler import Ended, Job, Needs, Scheduler
 
 LOGS = Path("target/ci")
@@ -28,6 +29,10 @@ KINDS = {
 }
 # Only so that a hung job is named. Builds and simulations have no limit, as they take hours on 2 cores.
 SERVING_TIMEOUT_S = 7200
+IS_MEASURING = bool(os.environ.get("WRENFIELD_CI_MEASURE"))
+UNMEASURED = """error: this job has no line in testing/scheduler/costs, so its cores cannot be allotted.
+`.ci/shake --unmeasured` adds lines for reproductions and tests of processes.
+`WRENFIELD_CI_MEASURE=1 .ci/run LANE` measures any lane."""
 BEGAN = time.monotonic()
 SKIP = re.compile(r"(^|\.\.\. )skipped\b.*: ", re.MULTILINE)
 FAILURE = re.compile(r"^    (held|BROKEN|ERROR): |panicked at|gave up waiting|^error|FAILED")
@@ -51,9 +56,12 @@ class Lane:
     def job(self, *case: str) -> Job:
         needs = KINDS[self.kind]
         path = "/".join([self.name, *(re.sub(r"[/ ]", "_", it) for it in case)])
+        name, command = " ".join([self.name, *case]), [".ci/run", "--call", self.kind, self.name, *case]
+        if needs is Needs.CORES and not (IS_MEASURING or costs.known(name)):
+            command = ["sh", "-c", 'echo "$0"; exit 1', UNMEASURED]
         return Job(
-            name=" ".join([self.name, *case]),
-            command=[".ci/run", "--call", self.kind, self.name, *case],
+            name=name,
+            command=command,
             log=LOGS / f"{path}.log",
             timeout_s=SERVING_TIMEOUT_S if needs is Needs.CORES else 0,
             needs=needs,
@@ -104,7 +112,7 @@ def report(lane: Lane, ended: Ended) -> None:
 
 def summarise(lanes: list[Lane]) -> None:
     jobs = sorted((it for lane in lanes for it in lane.ended), key=lambda it: it.job.name)
-    (LOGS / "costs").write_text("".join(f"{it.cost.line(it.job.name)}\n" for it in jobs))
+    costs.write({it.job.name: it.cost for it in jobs}, LOGS / "costs")
     failed = [it.job for it in jobs if not it.succeeded]
     for job in failed:
         print(f"\n===== {job.name} failed. This is {job.log}:\n{job.log.read_text(errors='replace')}")
@@ -127,6 +135,16 @@ def summarise(lanes: list[Lane]) -> None:
     print(f"jobs: {counts['passed']} passed, {counts['FAILED']} failed, {counts['skipped']} skipped")
 
 
+def note_costs(lanes: list[Lane], is_whole: bool) -> None:
+    """A job that failed or was skipped keeps its line. A whole run drops the lines of jobs that are gone."""
+    noted = {} if is_whole and all(0 < len(it.jobs) == len(it.ended) for it in lanes) else costs.read()
+    for lane in lanes:
+        for it in lane.ended:
+            earlier = None if outcome_of(lane, it) == "passed" else costs.known(it.job.name)
+            noted[it.job.name] = earlier or it.cost
+    costs.write(noted)
+
+
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     lanes = chosen_lanes(sys.argv[1:])
@@ -141,7 +159,9 @@ def main() -> None:
                 for job in lane.jobs:
                     scheduler.add(job)
 
-    with contextlib.closing(scheduler):
+    with contextlib.closing(scheduler), contextlib.ExitStack() as at_the_end:
+        if IS_MEASURING:
+            at_the_end.callback(note_costs, list(lanes.values()), is_whole=not sys.argv[1:])
         queue_ready_lanes()
         for ended in scheduler.run():
             lane = lanes[ended.job.name.split()[0]]

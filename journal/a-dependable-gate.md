@@ -34,6 +34,8 @@ These were argued, and not timed against each other: the machine had other work 
 The tmpfs changes one thing that cases see. `Rig` puts each server's runtime directory beside its data, and a restart proof is kept only on a tmpfs. So on disk,
 `kill` had been a reboot, although the scripts have `power_off` for that. Now the two differ, as the scripts say. On a machine with no large `/dev/shm` they still do not.
 
+The file of costs was 378 commits old, and lacked half of the reproductions. A job with servers now fails if it has no line, and `.ci/shake` adds the lines of new cases.
+
 ## Waste
 
 | What | Cause | Change |

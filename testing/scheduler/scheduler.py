@@ -12,30 +12,15 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import costs
 from cores import Cores
+from costs import Cost
 from scratch import scratch_for
 
 HERE = Path(__file__).resolve().parent
 # A group is busiest as it starts, so no two start together.
 STAGGER_S = 0.1
 CORES_A_TURN = 4
-
-
-@dataclass(frozen=True)
-class Cost:
-    wall_s: float
-    cpu_s: float
-
-    def line(self, name: str) -> str:
-        return f"{self.wall_s:.0f} {self.cpu_s:.0f} {name}"
-
-
-# A job that has not been measured starts early, and gets one core.
-UNKNOWN = Cost(wall_s=120, cpu_s=60)
-COSTS = {
-    name: Cost(float(wall_s), float(cpu_s))
-    for wall_s, cpu_s, name in (line.split(maxsplit=2) for line in (HERE / "costs").read_text().splitlines())
-}
 
 
 class Needs(enum.Enum):
@@ -60,7 +45,7 @@ class Job:
 
     @property
     def expected(self) -> Cost:
-        return COSTS.get(self.name, UNKNOWN)
+        return costs.known(self.name) or costs.UNKNOWN
 
 
 @dataclass
