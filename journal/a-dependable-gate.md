@@ -66,3 +66,15 @@ An audit hook fails any other copy of a running server's disk, so the mistake sh
 
 **Sleeps.** Six scripts now wait for a backup, or for a restarted server to answer. The wait for a backup was the tightest: 8 s, for one that comes every 5 s.
 Most other sleeps let one of the product's timers run out, or give a restarted server 3 s or more for what takes it a tenth of one. They remain.
+
+## What was tried before a whole run
+
+The machine's load was 35 to 90 on 32 cores. Each case was run once.
+
+| Cases | How | Failed |
+|---|---|---|
+| 108 reproductions, among them one case of each script that kills and restarts a `Rig`'s servers and needs no other build | In memory, with pauses | 0 |
+| 120 tests of processes | In memory | 0 |
+| 91 other reproductions | In memory, each confined to its own cores and two shared ones | 0 |
+
+That finds what always fails. It says little about one failure in 21,000.
