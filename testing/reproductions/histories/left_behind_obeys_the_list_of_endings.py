@@ -1,12 +1,14 @@
 """Bug 1061. A group is restored from early copies of its disks, and later copies are inspected. An erasure that came after both
 is only in the operator's list of endings. The file must leave out that vehicle's reports, and have the other's."""
 
+import os
 import subprocess as sp
 
 from group import need, verdict
 from left_behind import reports_named_by
 from sources_rig import Group, say
 
+os.environ.pop("WRENFIELD_ENDINGS", None)  # The runner turns the list off.
 group = Group([1] * 5).found()
 for van in (vans := ("kept", "erased")):
     group.enroll(van)
