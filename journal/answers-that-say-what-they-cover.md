@@ -19,6 +19,7 @@ The hint costs one more small read, and only for an empty answer. It is missed o
 
 A hello writes nothing to the log, so a van whose welcomes were firewalled looked like one that had never been switched on. The leader now remembers each session's last welcome, as it does the last refusal.
 To log hellos would let a replayed one write to five disks. Memory is forgotten at a failover, so with no welcome the text lists the causes and blames none.
+That list left out the likeliest cause for a vehicle that was enrolled offline (bug 3133). If the group has no record of it, `vehicle` now says to register it.
 
 A replaced key gets the same verdict as a revoked one, since the tracker must stop either way. `vehicle` and `status` now look at the session before they name the reason.
 

@@ -146,7 +146,11 @@ impl VehicleStatus {
                 "has never connected, though its hello was accepted, so its credentials and its address are right. Is \
                  something dropping the group's replies?"
             }
-            _ => {
+            None => {
+                "has never connected, and is not registered. If it was enrolled offline, the group does not serve it \
+                 until you run `wrenfield register`, unless `enroll` was given --only-ledger"
+            }
+            Some(_) => {
                 "has never connected, and no hello of it is known to have been accepted. It may be switched off, or \
                  have a wrong address, wrong credentials or a blocked path"
             }

@@ -95,6 +95,11 @@ fn enroll_succeeds_without_registering_only_if_no_server_answers() {
     let mut offline = group.start("enroll cab", "");
     offline.succeeds();
     assert_mentions(&offline.stderr(), &["the group has not been told"]);
+
+    // Bug 3133.
+    let _servers = Vec::from_iter((1..=6).map(|id| group.start_server(id)));
+    group.wait_until_healthy();
+    assert_mentions(&group.run("vehicle cab"), &["run `wrenfield register`"]);
 }
 
 #[test]
