@@ -11,7 +11,7 @@ Three ways were left for one id to be signed twice. They were what remained of b
 
 ## A repeat whose envelope is lost
 
-A key that the folder lacks is new, or was sent from elsewhere. The mailbox usually knows which. It does not for 30 days after a loss, or while it has pushed out an id early. A look at a mailbox now gives the date before which it is unsure.
+A key that the folder lacks is new, or was sent from elsewhere. The mailbox usually knows which. It does not for 30 days after a loss, or while it has pushed out an id early. A look at a mailbox now gives the date since which it is unsure. For a loss that is [its beginning, and not its end](bug-3130-a-folder-with-a-hole-vouched-for-a-repeat.md).
 
 | Option | Outcome |
 |---|---|

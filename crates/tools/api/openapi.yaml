@@ -1131,7 +1131,7 @@ components:
       properties:
         results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. It is left out if false." }
         last_missed: { type: string, description: "With `results_missed`, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than in its first `now`." }
-        unsure_before_ms: { $ref: "#/components/schemas/Time", description: "Of a status: one of the mailboxes may have lost or forgotten a command that was signed before this, and would take it for a new one if it were signed anew." }
+        unsure_since_ms: { $ref: "#/components/schemas/Time", description: "Of a status: one of the mailboxes may have lost or forgotten commands, and would take one for new if it were signed anew. This is when the loss began, or else the date of the last command that a crowded mailbox forgot." }
         now: { type: string, description: "Of the feed, with no cursor: the place that every shard has reached. It is only to be compared with `last_missed`." }
         commands:
           type: array

@@ -37,7 +37,7 @@ def set_clocks(fast, is_quiet=False):
 
 
 def send(text):
-    new = ["--new"] * ("later" in sys.argv)  # That sender's first command comes after a loss.
+    new = ["--new"] * (group.binary == BINARY)  # The sender's record may begin after the loss does.
     group.must("command", "send", "van", "--key", text, "--payload", text, *new)
 
 

@@ -19,9 +19,9 @@ class Results:
 
     def carry_out(self, *keys, van="van", via=1):
         for key in keys:
-            self.group.must(
-                "command", "send", van, "--key", key, "--payload", key, "--credentials", self.sender
-            )
+            # This folder may have sent nothing before a loss began.
+            words = "--key", key, "--payload", key, "--new", "--credentials", self.sender
+            self.group.must("command", "send", van, *words)
         self.group.must(
             "receive", van, "--to", self.group.addresses(via)[0], "--exec", "cat", "--patience", 60
         )

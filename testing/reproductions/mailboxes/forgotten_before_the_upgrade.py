@@ -1,6 +1,8 @@
 """On 0.2.0, a van does a rollout's command, and 40 values of a setting push that out. The upgrade is then finalised.
-The rollout's cancel must fail. That of a later one must succeed, though mailboxes have forgotten others since."""
+The rollout's cancel must fail. That of a later one must succeed, though mailboxes have forgotten others since.
+With `through`, the group first runs 0.3.0, under which the van's mailbox forgets more."""
 
+import sys
 from pathlib import Path
 
 from group import Group, need, verdict
@@ -26,6 +28,12 @@ for van in "abc":
 group.must("command", "send", *rollout("first", "a", "b"), "--payload", "unlock")
 need("unlock" in group.must("receive", "a", "--to", group.addresses(1)[0], "--patience", 60), "a result")
 change_a_setting("a")
+if "through" in sys.argv:
+    group.install(previous(release="0.3.0"))
+    group.await_health()
+    group.must("upgrade", "--finalise", timeout=300)
+    group.await_health()
+    change_a_setting("a")
 group.migrate()
 group.must("status", "--wait")
 change_a_setting("c")

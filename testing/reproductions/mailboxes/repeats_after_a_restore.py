@@ -76,7 +76,7 @@ if case == "cancelled":
     command(*first).check_returncode()
     command("cancel", "van", "--key", "17").check_returncode()
     restore()
-    command("send", "van", "--key", "18", "--payload", "honk ").check_returncode()
+    command("send", "van", "--key", "18", "--new", "--payload", "honk ").check_returncode()
     ensure_it_is_refused("give --new", *first)
     command(*first)
     receive("van").check_returncode()
@@ -85,7 +85,9 @@ elif case == "setting":
     command(*first).check_returncode()
     receive("van").check_returncode()
     restore()
-    command("send", "van", "--key", "18", "--setting", "door", "--payload", " lock").check_returncode()
+    command(
+        "send", "van", "--key", "18", "--new", "--setting", "door", "--payload", " lock"
+    ).check_returncode()
     ensure_it_is_refused("give --new", *first)
     command(*first)
     receive("van").check_returncode()

@@ -282,14 +282,14 @@ fn a_cancelled_command_is_not_taken_again_after_its_expiry() {
 }
 
 /// What a sender that has no record of this command is told when it looks for it.
-fn unsure_before(world: &mut World, sending: &Sending) -> Option<keys::WallTime> {
+fn unsure_since(world: &mut World, sending: &Sending) -> Option<keys::WallTime> {
     let request = mail::Request::Act {
         action: Action::Look,
         id: Some(sending.heading.id),
         vehicles: vec![world.session_of(0)],
         only_from: None,
     };
-    world.call_mailboxes(request).unsure_before
+    world.call_mailboxes(request).unsure_since
 }
 
 /// Bug 901.
@@ -299,10 +299,10 @@ fn a_mailbox_that_has_had_no_room_for_a_key_says_so_and_still_refuses_a_copy() {
     let first = world.sign_command([0], "interval", b"1", HOUR);
     submit(&mut world, &first);
     (0..100).for_each(|_| _ = send(&mut world, 0, "interval", b"2"));
-    assert_eq!(unsure_before(&mut world, &first), None);
+    assert_eq!(unsure_since(&mut world, &first), None);
     (0..1000).for_each(|_| _ = send(&mut world, 0, "interval", b"2"));
 
-    assert!(unsure_before(&mut world, &first) > Some(first.heading.issued));
+    assert!(unsure_since(&mut world, &first) > Some(first.heading.issued));
     assert_eq!(submit(&mut world, &first), [Some(Refused::TooOld)]);
     // This is the limit that the guide gives.
     repeat(&mut world, &first);
@@ -1168,7 +1168,7 @@ fn a_copy_of_a_command_that_was_lost_with_its_cancel_is_held_and_a_new_command_i
 fn a_mailbox_says_that_it_may_have_lost_a_cancel_and_takes_what_is_signed_anew_for_a_new_command() {
     for by_a_restore in [true, false] {
         let (mut world, first) = lose_a_cancel(47, by_a_restore);
-        assert!(unsure_before(&mut world, &first) > Some(first.heading.issued));
+        assert!(unsure_since(&mut world, &first).unwrap() <= first.heading.issued);
         repeat(&mut world, &first);
         assert_eq!(states(&mut world, 0), [State::Queued]);
     }
@@ -1180,7 +1180,7 @@ fn a_mailbox_says_that_it_may_have_lost_a_setting_and_takes_what_is_signed_anew_
  {
     let (mut world, first) = lose_a_command(46, true);
     send(&mut world, 0, "door", b"lock");
-    assert!(unsure_before(&mut world, &first) > Some(first.heading.issued));
+    assert!(unsure_since(&mut world, &first).unwrap() <= first.heading.issued);
     repeat(&mut world, &first);
     assert_eq!(states(&mut world, 0), [State::Replaced, State::Queued]);
 }

@@ -306,10 +306,10 @@ pub struct Answer {
     /// For the same: the place that the feed had reached when it last forgot a result from after the cursor.
     #[serde(with = "directory::since_v3")]
     pub last_missed: Option<Cursor>,
-    /// For [`Action::Look`]: one of the mailboxes may lack the id of a command that was signed before this, and would take
-    /// it for a new one if it were signed anew.
+    /// For [`Action::Look`]: one of the mailboxes may lack the ids of commands, and would take one for new if it were
+    /// signed anew. This is when the loss began, or else the date of the last command that a crowded mailbox forgot.
     #[serde(with = "directory::since_v4::hint")]
-    pub unsure_before: Option<WallTime>,
+    pub unsure_since: Option<WallTime>,
 }
 
 /// A place among the changes to one shard's mailboxes.

@@ -162,10 +162,10 @@ pub struct Commands {
     /// Of the feed, with no cursor: the place that every shard has reached. What was forgotten before it, a new reader never missed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub now: Option<CursorText>,
-    /// Of a look: one of the mailboxes may have lost or forgotten a command that was signed before this, and would take it
-    /// for a new one if it were signed anew.
+    /// Of a look: one of the mailboxes may have lost or forgotten commands, and would take one for new if it were signed anew.
+    /// This is when the loss began, or else the date of the last command that a crowded mailbox forgot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unsure_before_ms: Option<WallTime>,
+    pub unsure_since_ms: Option<WallTime>,
 }
 
 /// One command for one vehicle.
@@ -233,7 +233,7 @@ impl From<mail::Answer> for Commands {
             next: answer.next.into_iter().map(CursorText).collect(),
             results_missed: answer.last_missed.is_some(),
             last_missed: answer.last_missed.map(CursorText),
-            unsure_before_ms: answer.unsure_before,
+            unsure_since_ms: answer.unsure_since,
             ..Self::default()
         };
         for outcome in answer.outcomes {

@@ -59,7 +59,7 @@ pub(super) struct Gathered {
     outcomes: Vec<Outcome>,
     next: Vec<Cursor>,
     last_missed: Option<Cursor>,
-    unsure_before: Option<keys::WallTime>,
+    unsure_since: Option<keys::WallTime>,
 }
 
 impl Gathered {
@@ -67,7 +67,7 @@ impl Gathered {
         self.outcomes.extend(answer.outcomes);
         self.next.extend(answer.next);
         self.last_missed = self.last_missed.max(answer.last_missed);
-        self.unsure_before = self.unsure_before.max(answer.unsure_before);
+        self.unsure_since = (self.unsure_since.into_iter().chain(answer.unsure_since)).min();
     }
 
     /// Every call is safe to repeat, so unless all its vehicles have an answer its caller is told to try again.
@@ -81,7 +81,7 @@ impl Gathered {
             mut outcomes,
             next,
             last_missed,
-            unsure_before,
+            unsure_since,
         } = self;
         if let Some(&log) = silent {
             return Err(Refusal::Unavailable(log));
@@ -100,7 +100,7 @@ impl Gathered {
             outcomes,
             next,
             last_missed,
-            unsure_before,
+            unsure_since,
         }))
     }
 }

@@ -60,6 +60,15 @@ impl Unknown {
         end..WallTime(end.0.saturating_add(SLOWEST_CLOCKS.as_millis() as u64))
     }
 
+    /// One that has only dates has the position of its end.
+    pub fn began(&self) -> GroupTime {
+        let dated = self.overrun.end.0.saturating_sub(self.overrun.start.0);
+        match self.positions.is_empty() {
+            true => GroupTime(self.positions.end.0.saturating_sub(dated)),
+            false => self.positions.start,
+        }
+    }
+
     pub fn has_ended(&self) -> bool {
         self.overrun.end != Self::NOT_YET
     }

@@ -10,6 +10,7 @@ use std::{
     io::{self, ErrorKind, Read},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use wire::{Command, CommandId, SessionId};
@@ -98,13 +99,19 @@ impl FirstDates {
         ))
     }
 
-    /// When the oldest command that the folder has was signed. It knows nothing of what was signed before.
+    /// Since when the folder has had every command: its oldest, or the making of its file if that is a copy. A copy lacks
+    /// whatever its original has signed meanwhile.
     pub fn begin_ms(&self) -> io::Result<Option<u64>> {
         for name in [OLDER, NEWER] {
             let mut entry = [0; ENTRY_BYTES];
-            match File::open(self.folder.join(name)).and_then(|mut it| it.read_exact(&mut entry)) {
-                Ok(()) if Dates::of(&entry) != Dates::NONE => {
-                    return Ok(Some(Dates::of(&entry).issued_ms));
+            let read = |mut file: File| file.read_exact(&mut entry).and(file.metadata());
+            match File::open(self.folder.join(name)).and_then(read) {
+                Ok(file) if Dates::of(&entry) != Dates::NONE => {
+                    // Some file systems do not say.
+                    let made = file.created().unwrap_or(UNIX_EPOCH);
+                    let made = made.duration_since(UNIX_EPOCH).unwrap_or_default();
+                    let made_ms = made.as_millis() as u64;
+                    return Ok(Some(Dates::of(&entry).issued_ms.max(made_ms)));
                 }
                 Err(error)
                     if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
@@ -167,6 +174,8 @@ impl FirstDates {
 mod tests {
     use super::*;
 
+    const LATER_THAN_ANY_FILE: u64 = 1 << 50;
+
     #[test]
     fn dates_outlast_a_torn_entry_and_a_full_file_and_are_no_other_commands() {
         let folder = tempfile::tempdir().unwrap();
@@ -177,8 +186,8 @@ mod tests {
         };
         assert_eq!(of(7).begin_ms().unwrap(), None);
         let dates = |it: SessionId| Dates {
-            issued_ms: it.0,
-            expires_ms: it.0 + 9,
+            issued_ms: LATER_THAN_ANY_FILE + it.0,
+            expires_ms: LATER_THAN_ANY_FILE + it.0 + 9,
         };
         let sessions = [1, 2, 3].map(SessionId);
         for (session, length) in sessions.into_iter().zip([40, MAX_FILE_BYTES, 32]) {
@@ -193,7 +202,7 @@ mod tests {
         );
         assert!(of(7).load(&[SessionId(4)]).unwrap().is_empty());
         assert!(of(8).load(&sessions).unwrap().is_empty());
-        assert_eq!(of(8).begin_ms().unwrap(), Some(1));
+        assert_eq!(of(8).begin_ms().unwrap(), Some(LATER_THAN_ANY_FILE + 1));
         let another = FirstDates {
             fingerprint: [2; _],
             ..of(7)

@@ -77,10 +77,10 @@ impl<'a> Repeats<'a> {
             .iter()
             .filter(|it| it.reason == Refused::NoSuchCommand);
         let without_it = without_it.count();
-        match seen.unsure_before_ms {
+        match seen.unsure_since_ms {
             Some(date) if without_it > 0 && self.begin_ms.is_none_or(|it| it > date.0) => bail!(
                 "nothing can tell whether this repeats a command that has been done or cancelled: the mailboxes of {} \
-                 may have lost or forgotten one from before {}, and {} has no record from then. Repeat it from \
+                 may have lost or forgotten one from around {}, and {} has no record from then. Repeat it from \
                  the folder that first sent it. If it has never been sent, give --new",
                 text::count(without_it, "vehicle"),
                 times::date(date),

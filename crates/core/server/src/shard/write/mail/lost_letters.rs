@@ -43,6 +43,13 @@ pub(super) fn inverted(id: CommandId) -> CommandId {
     CommandId(id.0.map(|it| !it))
 }
 
+/// The clocks may have been wrong then or since. Neither date is in the future, or all that is new would be held.
+fn dates_of(time: GroupTime, view: &LeaderView<'_>) -> impl Iterator<Item = WallTime> + use<> {
+    let by_clocks_now = (view.date.0).saturating_sub(view.time.0.saturating_sub(time.0));
+    let by_clocks_then = Some(view.state.calendar.date_of(time)).filter(|it| *it <= view.date);
+    by_clocks_then.into_iter().chain([WallTime(by_clocks_now)])
+}
+
 impl Leader {
     pub(super) fn last_loss(&self, view: &LeaderView<'_>) -> Option<GroupTime> {
         let (drafted, applied) = (&self.ledger, &view.state.ledger);
@@ -59,28 +66,24 @@ impl Leader {
 
     /// A lost history may have had any command that was signed before this.
     pub(super) fn date_of_last_loss(&self, view: &LeaderView<'_>) -> WallTime {
-        self.last_loss(view).map_or(WallTime(0), |loss| {
-            // The clocks may have been wrong then or since. Neither date is in the future, or all that is new would be held.
-            let by_clocks_now = view
-                .date
-                .0
-                .saturating_sub(view.time.0.saturating_sub(loss.0));
-            let by_clocks_then =
-                Some(view.state.calendar.date_of(loss)).filter(|it| *it <= view.date);
-            WallTime(by_clocks_now).max(by_clocks_then.unwrap_or_default())
-        })
+        let dates = self.last_loss(view).map(|it| dates_of(it, view));
+        dates.and_then(Iterator::max).unwrap_or_default()
     }
 
-    /// See [`types::mail::Answer::unsure_before`].
-    pub(super) fn unsure_before(
+    /// See [`types::mail::Answer::unsure_since`].
+    pub(super) fn unsure_since(
         &self,
         sessions: &[SessionId],
         view: &LeaderView<'_>,
     ) -> Option<WallTime> {
         let mailboxes = sessions.iter().filter_map(|it| self.mail.boxes.of(*it));
         let overflowed = mailboxes.filter(|it| it.spent.has_overflowed(view.date));
-        let lost = (view.time < self.end_of_doubt(view)).then(|| self.date_of_last_loss(view));
-        overflowed.map(|it| it.forgotten.0).chain(lost).max()
+        // A loss that has yet to be applied has no span, and begins where the state ends.
+        let recent = (view.state.lost_spans())
+            .filter(|it| view.time < it.positions.end + MAX_LIFE + MAX_CLOCK_LEAD);
+        let began = recent.fold(view.state.time, |first, it| first.min(it.began()));
+        let lost = dates_of(began, view).filter(|_| view.time < self.end_of_doubt(view));
+        overflowed.map(|it| it.forgotten.0).chain(lost).min()
     }
 
     /// For a pending letter whose id its vehicle has finished in a lost history, without saying whose command that was.
