@@ -12,16 +12,16 @@
 
 **When an id can be trusted.** Once an acknowledgement may have been read, the broker may give that id to a new message. If that has the same bytes, and the bridge dies before noting it, it comes back looking just like a redelivery.
 
-- A message that was never acknowledged is always known.
-- Mosquitto counts through all 65,535 ids, and redelivers in order. So any of the last 32,768 is known.
-- A broker that is seen to reuse an id within one connection gets only the first rule. So does one that has sent only one message.
-- A broker that goes back after a crash makes every earlier id doubtful.
+- A message is known only if it came by the connection before, since a broker may have crashed and gone back.
+- Such a one is always known if it was never acknowledged.
+- Mosquitto counts through all 65,535 ids, and redelivers in order. So any of the last 32,768 is known, once the count has gone on after an acknowledgement, but for the first of the count.
+- A broker that is seen to reuse an id within one connection gets only the first two rules.
 
 A doubtful message is saved, since a loss is worse than a repeat, and is listed in a file of its own. It is not among the rejects, whose lines are there to be sent again. So is a message whose earlier try went unanswered, if the group can no longer say what became of it. That ends [bug 2248](bug-2248-a-saved-message-was-rejected-too.md) for the bridge.
 
 The bridge still chooses and claims its own numbers, and does not [ask for them](the-group-issues-writers-numbers.md). That is as safe, and works before the upgrade is finalised.
 
-**The limit.** The bridge trusts ids until it has seen one reused. Suppose that the very first reuse, by a broker that has crashed or that takes the lowest free id, is for the same topic and bytes, and that the bridge is killed before it notes anything of that. The new message is then taken for a redelivery. MQTT 3.1.1 shows no difference, and to doubt every acknowledged id would repeat messages at most kills.
+The first version trusted ids until it had seen one reused, which [dropped a message](bug-3120-a-first-reuse-of-an-id-dropped-a-message.md).
 
 Only Mosquitto was tried. The cost of the sync to the bridge's rate was not measured.
 

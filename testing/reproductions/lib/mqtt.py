@@ -23,7 +23,7 @@ def run(command, **options):
 class Broker:
     """It gives `vehicles` to the gateway `depot`."""
 
-    def __init__(self, group, *vehicles):
+    def __init__(self, group, *vehicles, settings=""):
         if not (program := shutil.which("mosquitto") or shutil.which("mosquitto", path="/usr/sbin")):
             cannot_tell("Mosquitto is not installed")
         self.group, self.host, self.rejects = group, f"{group.net}.1", Path(f"{group.root}/rejects.jsonl")
@@ -31,9 +31,13 @@ class Broker:
         for name in vehicles:
             group.must("enroll", name, "--gateway", "depot")
         config = Path(f"{group.root}/mosquitto.conf")
-        config.write_text(f"listener {PORT} {self.host}\nuser {getpass.getuser()}\n{SETTINGS}")
-        log = run([program, "-c", config], stderr=sp.PIPE, text=True).stderr
-        next(line for line in log if "running" in line)
+        config.write_text(f"listener {PORT} {self.host}\nuser {getpass.getuser()}\n{SETTINGS}{settings}")
+        self.command = [program, "-c", config]
+        self.start()
+
+    def start(self):
+        self.process = run(self.command, stderr=sp.PIPE, text=True)
+        next(line for line in self.process.stderr if "running" in line)
         self.link = socket.create_connection((self.host, PORT))
         self.ask(0x10, b"\0\4MQTT\4\2\0\0\0\0")
 

@@ -16,7 +16,10 @@ use authority::AtomicFile;
 use serde::{Deserialize, Serialize};
 use wire::{Position, SessionId};
 
-use super::redeliveries::{Delivery, Redeliveries, Verdict};
+use super::{
+    connections::Connections,
+    redeliveries::{Delivery, Redeliveries, Verdict},
+};
 use crate::cursor_file::lock_beside;
 
 /// It is written afresh once it has grown by this much, which is a few times the most that its state takes.
@@ -51,6 +54,7 @@ pub struct State {
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Connected {
+        connection: u64,
         has_session: bool,
     },
     /// A batch, and those of its messages that are no repeats.
@@ -64,7 +68,10 @@ pub enum Record {
 impl State {
     fn apply(&mut self, record: Record) {
         match record {
-            Record::Connected { has_session } => self.redeliveries.on_connected(has_session),
+            Record::Connected {
+                connection,
+                has_session,
+            } => self.redeliveries.on_connected(connection, has_session),
             Record::Took(_, messages) => {
                 self.unsettled = messages.into_iter().enumerate().collect()
             }
@@ -93,7 +100,6 @@ impl State {
             }
             state.apply(record);
         }
-        state.redeliveries.on_restart();
         Ok(state)
     }
 }
@@ -130,6 +136,16 @@ impl Journal {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    pub fn connections(&self) -> Connections {
+        let path = self.path.with_added_extension("connections");
+        Connections::after(self.state.redeliveries.connection(), path)
+    }
+
+    /// For a bridge that is stopping. Only [`Self::compact`] writes it down.
+    pub fn recognise(&mut self, delivery: Delivery) {
+        self.state.redeliveries.recognise(delivery);
     }
 
     /// The next record must be the [`Record::Took`] that has it.
@@ -201,7 +217,10 @@ mod tests {
         let mut journal = Journal::open(&path).unwrap();
         assert!(Journal::open(&path).is_err());
         journal
-            .note(Record::Connected { has_session: false })
+            .note(Record::Connected {
+                connection: 1,
+                has_session: false,
+            })
             .unwrap();
         assert_eq!(journal.judge(delivery(false)), Verdict::New);
         journal

@@ -1,5 +1,6 @@
 //! A gateway that takes its messages from elsewhere, and has each saved as a report.
 
+mod connections;
 mod journal;
 pub mod mqtt;
 mod redeliveries;

@@ -7,7 +7,7 @@
 use std::{
     io::{self, Write},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
     },
@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     Message, Saver,
+    connections::Connections,
     journal::{Kept, Record},
     redeliveries::{Delivery, Verdict},
 };
@@ -95,8 +96,10 @@ impl Topic {
 }
 
 enum News {
-    Connected { has_session: bool },
-    Message(Publish, Arc<Client>),
+    /// Its client lasts as long as it does.
+    Connected(Record, Weak<Client>),
+    /// By the last of those connections.
+    Message(Publish),
 }
 
 /// Ends when it is told to stop, or at a failure that only an operator can mend.
@@ -104,42 +107,62 @@ pub fn run(
     mut options: MqttOptions,
     topic: &Topic,
     mut saver: Saver,
-    stop: &AtomicBool,
+    stop: &Arc<AtomicBool>,
 ) -> anyhow::Result<()> {
     options.set_clean_session(false).set_manual_acks(true);
     options.set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
     saver.finish_earlier_batch(|it| topic.message(it))?;
     let (sender, deliveries) = mpsc::sync_channel(MAX_WAITING);
-    let filter = topic.filter.clone();
-    let listener = thread::spawn(move || listen(&options, &filter, &sender));
-    let (mut last_client, mut next) = (None, None);
+    let (filter, connections) = (topic.filter.clone(), saver.journal.connections());
+    let is_stopping = Arc::clone(stop);
+    let listener =
+        thread::spawn(move || listen(&options, &filter, connections, &sender, &is_stopping));
+    let (mut client, mut next) = (Weak::new(), None);
+    let receive = |next: Option<News>, wait| next.map_or_else(|| deliveries.recv_timeout(wait), Ok);
     while !stop.load(Relaxed) {
-        match next
-            .take()
-            .map_or_else(|| deliveries.recv_timeout(LOOK_FOR_SIGNALS_EVERY), Ok)
-        {
+        match receive(next.take(), LOOK_FOR_SIGNALS_EVERY) {
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => {
-                return listener.join().expect("the listener does not panic");
+                listener.join().expect("the listener does not panic")?;
+                break;
             }
-            Ok(News::Connected { has_session }) => {
-                saver.journal.note(Record::Connected { has_session })?
+            Ok(News::Connected(record, its_client)) => {
+                saver.journal.note(record)?;
+                client = its_client;
             }
-            Ok(News::Message(first, client)) => {
+            Ok(News::Message(first)) => {
                 let batch;
                 (batch, next) = batch_from(first, &deliveries);
                 pass_on(&batch, topic, &mut saver)?;
-                // If that connection has gone, the broker sends the messages again.
-                batch.iter().for_each(|it| _ = client.ack(it));
-                last_client = Some(client);
+                // If its connection has gone, the broker sends the messages again.
+                if let Some(client) = client.upgrade() {
+                    saver.journal.note(Record::Acknowledging)?;
+                    batch.iter().for_each(|it| _ = client.ack(it));
+                }
             }
         }
     }
     // The listener ends once the broker has read this, and so the acknowledgements before it.
-    if last_client.is_some_and(|it| it.disconnect().is_ok()) {
-        while deliveries.recv_timeout(STOP_TIMEOUT).is_ok() {}
+    let disconnect = |client: Weak<Client>| drop(client.upgrade().map(|it| it.disconnect()));
+    disconnect(client);
+    while let Ok(news) = receive(next.take(), STOP_TIMEOUT) {
+        match news {
+            News::Connected(record, client) => {
+                saver.journal.note(record)?;
+                disconnect(client);
+            }
+            News::Message(it) => saver.journal.recognise(delivery_of(&it)),
+        }
     }
     saver.journal.compact()
+}
+
+fn delivery_of(publish: &Publish) -> Delivery {
+    Delivery {
+        id: publish.pkid,
+        hash: xxh3_64_with_seed(&publish.payload, xxh3_64(publish.topic.as_bytes())),
+        is_dup: publish.dup,
+    }
 }
 
 /// The messages that wait on one connection, and the news that ended them.
@@ -147,7 +170,7 @@ fn batch_from(first: Publish, deliveries: &Receiver<News>) -> (Vec<Publish>, Opt
     let (mut bytes, mut batch) = (first.payload.len(), vec![first]);
     while batch.len() < Saver::MAX_MESSAGES && bytes < Saver::MAX_BYTES {
         match deliveries.try_recv() {
-            Ok(News::Message(it, _)) => {
+            Ok(News::Message(it)) => {
                 bytes += it.payload.len();
                 batch.push(it);
             }
@@ -161,11 +184,7 @@ fn batch_from(first: Publish, deliveries: &Receiver<News>) -> (Vec<Publish>, Opt
 fn pass_on(batch: &[Publish], topic: &Topic, saver: &mut Saver) -> anyhow::Result<()> {
     let (mut deliveries, mut new) = (Vec::new(), Vec::new());
     for publish in batch {
-        let delivery = Delivery {
-            id: publish.pkid,
-            hash: xxh3_64_with_seed(&publish.payload, xxh3_64(publish.topic.as_bytes())),
-            is_dup: publish.dup,
-        };
+        let delivery = delivery_of(publish);
         deliveries.push(delivery);
         let verdict = saver.journal.judge(delivery);
         // One that is marked as retained is a copy of an earlier message, which comes with every subscription.
@@ -183,24 +202,28 @@ fn pass_on(batch: &[Publish], topic: &Topic, saver: &mut Saver) -> anyhow::Resul
     }
     saver.doubts.sync()?;
     saver.journal.note(Record::Took(deliveries, new))?;
-    saver.save(|it| topic.message(it))?;
-    saver.journal.note(Record::Acknowledging)
+    saver.save(|it| topic.message(it))
 }
 
 /// A wrong address or password is an error, but once it has subscribed it waits out any outage.
-fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<News>) -> anyhow::Result<()> {
+fn listen(
+    options: &MqttOptions,
+    filter: &str,
+    mut connections: Connections,
+    out: &SyncSender<News>,
+    stop: &AtomicBool,
+) -> anyhow::Result<()> {
     let say = |line: &str| drop(writeln!(io::stderr(), "{line}"));
     let tell = |news| out.send(news).ok().context("the bridge has stopped");
     let (mut has_subscribed, mut is_connected, mut has_said_goodbye) = (false, false, false);
-    loop {
+    while !stop.load(Relaxed) {
+        let number = connections.take()?;
         let (client, mut connection) = Client::new(options.clone(), MAX_WAITING);
         client.subscribe(filter, QoS::AtLeastOnce)?;
         let client = Arc::new(client);
         for event in connection.iter() {
             match event {
-                Ok(Event::Incoming(Packet::Publish(it))) => {
-                    tell(News::Message(it, client.clone()))?
-                }
+                Ok(Event::Incoming(Packet::Publish(it))) => tell(News::Message(it))?,
                 Ok(Event::Incoming(Packet::ConnAck(it))) => {
                     let has_session = it.session_present;
                     if has_subscribed && !has_session {
@@ -208,7 +231,13 @@ fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<News>) -> anyhow
                             "warning: the broker has forgotten this bridge, and any messages that it held for it",
                         );
                     }
-                    tell(News::Connected { has_session })?
+                    tell(News::Connected(
+                        Record::Connected {
+                            connection: number,
+                            has_session,
+                        },
+                        Arc::downgrade(&client),
+                    ))?
                 }
                 Ok(Event::Incoming(Packet::SubAck(it))) => {
                     ensure!(
@@ -231,6 +260,10 @@ fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<News>) -> anyhow
                     )
                 }
                 Err(error) => {
+                    if matches!(&error, ConnectionError::Io(it) if it.kind() == io::ErrorKind::ConnectionRefused)
+                    {
+                        connections.give_back()?;
+                    }
                     ensure!(has_subscribed, "cannot reach the broker: {error}");
                     if std::mem::take(&mut is_connected) {
                         say(&format!("lost the broker, and will keep trying: {error}"));
@@ -239,9 +272,10 @@ fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<News>) -> anyhow
                 }
             }
         }
-        drop(connection);
+        drop((client, connection));
         thread::sleep(RECONNECT_AFTER);
     }
+    Ok(())
 }
 
 #[cfg(test)]
