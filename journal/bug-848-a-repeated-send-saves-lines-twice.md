@@ -19,6 +19,10 @@ This entry once said that no fix is possible, since `echo "door open" | wrenfiel
 
 **The price.** A run writes and syncs one small file for each of its first 32 lines that comes by itself. After a kill, a key's input is checked only as far as that note. Beyond it, the key is the caller's word.
 
+**Bug 3122.** The refusal advised a key, and a repeat that was given one was then taken as new. A new key is now screened against the failed runs that had none.
+
+**Bug 3123.** An outbox spends a serial on a push that fails. So after a full disk the repeat passed over a line that was never stored, and exited 0. To leave the count to the next run is not enough, since delivering gives that serial up as lost, which keeps it counted. A run now files the count without that line before it delivers any more, and stops if it cannot. A run that cannot file its predecessor still delivers.
+
 **Bug 3003** was beside it. `send` looked its group's name up before it opened the outbox, so with no DNS it kept nothing. The look-up now has its own thread, since one try can block for many seconds, and the client begins with no address.
 
-**Tests.** `gateways/repeat_of_a_failed_send_saves_lines_twice.py`, `commands::send_keeps_its_lines_with_no_dns_and_saves_a_repeat_of_them_once`, and those in `send/repeats.rs`.
+**Tests.** `gateways/repeat_passes_over_a_line_that_the_disk_refused.py`, `gateways/repeat_of_a_failed_send_saves_lines_twice.py`, `commands::send_keeps_its_lines_with_no_dns_and_saves_a_repeat_of_them_once`, and those in `send/repeats.rs`.

@@ -122,6 +122,14 @@ impl DiskOutbox {
         self.outbox.next_serial()
     }
 
+    /// Whether the file is known to lack the last of those, as after a push that failed. That one is counted only until
+    /// the outbox is opened again, unless it has been given up for lost by then.
+    pub fn lacks_its_newest(&self) -> bool {
+        let newest = self.len().checked_sub(1);
+        newest.is_some_and(|it| self.with_report(it, |_| ()).is_none())
+            && self.unreadable.get().is_none()
+    }
+
     /// Makes a change, which counts for nothing if any read has failed.
     fn change<T>(
         &mut self,

@@ -26,8 +26,8 @@ const URGENT_LINES: usize = 256;
 /// A line is 1 to 1,024 bytes. Lines wait in an outbox on disk, beside the credentials, so those that one
 /// run could not deliver, up to 20,000, are sent first by the next. It fails if damage to the outbox has lost any.
 ///
-/// Input that begins as that of a failed run is refused, since it may be a repeat or new reports. --key, --resume or --new
-/// says which. A line ends with LF or CRLF, and blank lines at the end are ignored.
+/// Input that begins as that of a failed run is refused, since it may be a repeat or new reports. --resume or --new says
+/// which, and a --key on every run spares the question. A line ends with LF or CRLF, and blank lines at the end are ignored.
 #[derive(clap::Args)]
 pub struct Send {
     #[command(flatten)]
@@ -45,9 +45,9 @@ pub struct Send {
     #[arg(long, value_name = "KEY", value_parser = key)]
     key: Option<String>,
     /// If this input begins as that of a failed run, it repeats that run: take only the lines that are left
-    #[arg(long, conflicts_with = "key")]
+    #[arg(long)]
     resume: bool,
-    /// These are new reports, even if they equal a failed run's. --key and --resume override it
+    /// These are new reports, even if they equal a failed run's. --resume overrides it, as does a --key that has been used
     // It lets a script send equal reports while it is out of coverage. Off by default, since a repeat would then be saved
     // twice. Turn it on where nothing repeats a run. See journal/bug-848-a-repeated-send-saves-lines-twice.md.
     #[arg(long, env = "WRENFIELD_NEW_LINES", value_parser = clap::builder::BoolishValueParser::new())]

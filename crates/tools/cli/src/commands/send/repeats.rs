@@ -8,7 +8,7 @@ use super::{
 };
 use crate::text::count;
 
-/// What to make of input that has no key, and begins as that of a failed run did.
+/// What to make of input that has no known key, and begins as that of a failed run did.
 #[derive(Clone, Copy, PartialEq)]
 pub enum IfAlike {
     Refuse,
@@ -42,7 +42,8 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
     pub fn pass_on(mut self, mut take: impl FnMut(Line) -> bool) -> anyhow::Result<()> {
         let mut held = VecDeque::new();
         if let Some(first) = self.find_first(&mut held)? {
-            (self.run.key, self.run.taken) = (first.key.clone(), first.taken);
+            self.run.key = self.run.key.take().or_else(|| first.key.clone());
+            self.run.taken = first.taken;
             self.check_against(&first, &mut held)?;
         }
         *self.progress.run() = Some(self.run.clone());
@@ -66,8 +67,9 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
     /// The earlier run that this one is to go on with.
     fn find_first(&mut self, held: &mut VecDeque<Line>) -> anyhow::Result<Option<Run>> {
         let mut alike = std::mem::take(&mut self.earlier);
-        if self.run.key.is_some() || self.if_alike == IfAlike::TakeAsNew {
-            return Ok((alike.into_iter()).find(|it| it.key.is_some() && it.key == self.run.key));
+        let same_key = (alike.iter()).find(|it| it.key.is_some() && it.key == self.run.key);
+        if same_key.is_some() || self.if_alike == IfAlike::TakeAsNew {
+            return Ok(same_key.cloned());
         }
         loop {
             alike.retain(|it| it.may_be(&self.run));
@@ -88,7 +90,7 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
         match alike.pop() {
             Some(failed) if self.if_alike == IfAlike::Refuse => Err(Refused(format!(
                 "this input begins as that of a run that failed, which took {} and will have them delivered. If this \
-                 repeats that run, give --resume. If these are new reports, give --new. In a script, give each input a --key",
+                 repeats that run, give --resume. If these are new reports, give --new. In a script, give each input a --key from its first run",
                 count(failed.lines_taken(), "line")
             ))
             .into()),
@@ -211,15 +213,30 @@ mod tests {
             (None, Refuse, "a x c", "a x c"),
             (None, Refuse, "a", "refused"),
             (None, Refuse, "a b", "refused"),
-            (Some("k"), Refuse, "a b c", "a b c"),
+            (Some("k"), Refuse, "a b c", "refused"),
+            (Some("k"), TakeAsNew, "a b c", "a b c"),
             (Some("k"), Refuse, "a b x", "refused"),
             (Some("k"), Refuse, "a b", "refused"),
             (Some("k"), Refuse, "a b c d", "d"),
-            (None, Refuse, "a b c", "refused"),
-            (None, TakeAsNew, "a b c", "a b c"),
-            (None, Refuse, "a b c", "a b c"),
         ] {
             assert_eq!(van.send(key, if_alike, input, 9), taken, "{input}");
         }
+        assert_eq!(van.send(None, Refuse, "a b c", 2), "a b");
+        for (if_alike, taken) in [(Refuse, "refused"), (TakeAsNew, "a b c"), (Refuse, "a b c")] {
+            assert_eq!(van.send(None, if_alike, "a b c", 9), taken);
+        }
+    }
+
+    /// Bug 3122.
+    #[test]
+    fn a_key_that_is_first_given_to_a_repeat_does_not_make_its_lines_new() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut van = Van(folder.path(), [0, 0]);
+        assert_eq!(van.send(None, Refuse, "a b c d", 2), "a b");
+        assert_eq!(van.send(Some("k"), Refuse, "a b c d", 9), "refused");
+        assert_eq!(van.send(Some("k"), Resume, "a b c d", 1), "c");
+        assert_eq!(van.send(Some("other"), Refuse, "a b c d", 9), "a b c d");
+        assert_eq!(van.send(Some("k"), Refuse, "a b c d", 9), "d");
+        assert_eq!(van.send(None, Refuse, "a b", 9), "a b");
     }
 }

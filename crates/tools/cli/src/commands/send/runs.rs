@@ -62,10 +62,11 @@ impl Run {
         &self.head[..self.head.len().min(self.lines_taken() as usize)]
     }
 
-    /// Whether it failed, and `later` has read nothing to tell them apart.
+    /// Whether it failed, and `later` has read nothing to tell them apart, as two keys would.
     pub fn may_be(&self, later: &Self) -> bool {
         let mut pairs = self.failed_head().iter().zip(&later.head);
-        !self.failed_head().is_empty() && pairs.all(|(ours, theirs)| ours == theirs)
+        let have_keys = self.key.is_some() && later.key.is_some();
+        !have_keys && !self.failed_head().is_empty() && pairs.all(|(ours, theirs)| ours == theirs)
     }
 
     /// Likewise, and no more lines would.
@@ -93,6 +94,10 @@ pub struct Runs {
     /// The outboxes' counts when this run began.
     from: Counts,
     noted_head: usize,
+    /// The files have yet to be told of the last run in `earlier`.
+    is_unfiled: bool,
+    /// This run's count is filed, or is left to the next run.
+    pub is_closed: bool,
 }
 
 impl Runs {
@@ -104,9 +109,12 @@ impl Runs {
             progress: Progress::default(),
             from: counts,
             noted_head: 0,
+            is_unfiled: false,
+            is_closed: false,
         };
         if let Some((killed, from)) = load(&folder.join(CURRENT))? {
-            runs.file_away(killed, from, counts)?;
+            // On a full disk it can still deliver what waits.
+            runs.is_unfiled = runs.file_away(killed, from, counts).is_err();
         }
         Ok(runs)
     }
@@ -116,6 +124,10 @@ impl Runs {
         let is_news = |it: &&Run| it.head.len() > self.noted_head;
         let run = self.progress.run().as_ref().filter(is_news).cloned();
         if let Some(run) = run {
+            if self.is_unfiled {
+                self.write()?;
+                self.is_unfiled = false;
+            }
             store(&self.folder.join(CURRENT), &(&run, self.from))?;
             self.noted_head = run.head.len();
         }
@@ -128,7 +140,8 @@ impl Runs {
     }
 
     pub fn close(&mut self, counts: Counts, has_succeeded: bool) -> anyhow::Result<()> {
-        let Some(mut run) = self.progress.run().clone() else {
+        let was_closed = std::mem::replace(&mut self.is_closed, true);
+        let Some(mut run) = self.progress.run().clone().filter(|_| !was_closed) else {
             return Ok(());
         };
         if has_succeeded {
@@ -138,13 +151,12 @@ impl Runs {
         self.file_away(run, self.from, counts)
     }
 
-    /// A run with no key has gone on with any failed one that began alike, or was said to be new.
+    /// A run has gone on with any failed one that began alike, or was said to be new.
     fn settle_repeats_by(&mut self, run: &Run) {
-        let is_settled = |it: &&mut Run| run.key.is_none() && it.is_matched_by(run);
+        let is_settled = |it: &&mut Run| it.is_matched_by(run);
         (self.earlier.iter_mut().filter(is_settled)).for_each(|it| it.head.clear());
     }
 
-    /// It is safe to repeat, after a crash between its two steps.
     fn file_away(&mut self, mut run: Run, from: Counts, to: Counts) -> anyhow::Result<()> {
         run.taken = [0, 1].map(|it| run.taken[it] + to[it].saturating_sub(from[it]));
         let listed = self.earlier.len();
@@ -160,8 +172,14 @@ impl Runs {
                 .position(|it| it.head.is_empty());
             self.earlier.remove(finished.unwrap_or(0));
         }
-        if listed > 0 || !self.earlier.is_empty() {
-            store(&self.folder.join(EARLIER), &self.earlier)?;
+        self.write()
+    }
+
+    /// After a crash between its two steps, the next run files the same run again, which is safe.
+    fn write(&self) -> anyhow::Result<()> {
+        let earlier = self.folder.join(EARLIER);
+        if !self.earlier.is_empty() || earlier.exists() {
+            store(&earlier, &self.earlier)?;
         }
         // If it came back after a power cut, the next run's lines would be counted as this one's.
         let current = self.folder.join(CURRENT);

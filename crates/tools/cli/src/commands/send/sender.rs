@@ -134,6 +134,9 @@ impl Sender {
             let is_stalled = !is_idle && progressed.elapsed() >= self.patience;
             let took =
                 (self.has_room() || is_stalled) && self.take() || self.take_urgent_early()?;
+            if self.close_after_a_failed_push().is_err() {
+                break;
+            }
             if is_stalled && !took {
                 return Err(self.client.stalled(self.patience));
             }
@@ -146,6 +149,22 @@ impl Sender {
                 progressed = Instant::now();
             }
         }
+        Ok(())
+    }
+
+    /// An outbox counts a push that failed, though its file may lack the line. The next run can count what the file has, but
+    /// only if this one has not given that line up. So this run delivers no more unless it can file the right count first.
+    fn close_after_a_failed_push(&mut self) -> anyhow::Result<()> {
+        if self.in_doubt == 0 || self.runs.is_closed {
+            return Ok(());
+        }
+        let kept = counts_by(&self.client, |it| {
+            it.taken() - u64::from(it.lacks_its_newest())
+        });
+        if kept != counts(&self.client) {
+            return self.runs.close(kept, false);
+        }
+        self.runs.is_closed = true;
         Ok(())
     }
 
@@ -239,6 +258,7 @@ impl Sender {
         {
             Ok(()) => self.ready[nth].bytes.clear(),
             Err(PushError::Storage(error)) => {
+                self.runs.is_closed = true;
                 let line = self.taken + nth as u64 + 1;
                 let why = format!("{error}, and may have taken line {line}, which is urgent");
                 return Err(ClientError::Outbox(io::Error::new(error.kind(), why)));
@@ -322,8 +342,12 @@ fn read_lines(run: Run, if_alike: IfAlike, runs: &Runs) -> Receiver<anyhow::Resu
 
 /// How many reports each of its outboxes has ever taken.
 fn counts(client: &Client<DiskOutbox>) -> Counts {
+    counts_by(client, DiskOutbox::taken)
+}
+
+fn counts_by(client: &Client<DiskOutbox>, count: fn(&DiskOutbox) -> u64) -> Counts {
     let vehicle = client.vehicle();
-    [Some(vehicle.outbox()), vehicle.urgent_outbox()].map(|it| it.map_or(0, DiskOutbox::taken))
+    [Some(vehicle.outbox()), vehicle.urgent_outbox()].map(|it| it.map_or(0, count))
 }
 
 #[cfg(test)]
