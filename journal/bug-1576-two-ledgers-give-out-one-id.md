@@ -21,6 +21,8 @@ The vehicles warn that they were renumbered, and `register` refuses the second, 
 
 The mark is not signed. It guards against a mistake, and the root could have certified that session anyway. Servers of 0.3.0 would take it for a stranger's, so a folder makes it only once it knows of version 4.
 
-**What is left.** An unregistered vehicle that an earlier release enrolled is still served, so a new name with its hash can be registered over it. So is one whose id was checked, if `enroll` then failed to register it, and said so. Registering every ledger ends both.
+**Bug 3121.** An unregistered vehicle that an earlier release enrolled is still served, as is one that `enroll` checked and then failed to register. A new name with its hash was registered over it, and had its reports. A provisional vehicle cannot have reported, so the ledger now marks it, and the group refuses it a session that has been used. That was already the rule for enrollers, but their call succeeded and did nothing.
 
-**Test.** `answers/two_ledgers_give_out_one_id.py`.
+**What is left.** Two vehicles that may both report unregistered still look like one with a new key. That takes two folders of an earlier release, or an untrue `--only-ledger`.
+
+**Tests.** `answers/two_ledgers_give_out_one_id.py` and `answers/name_is_registered_over_a_reporting_vehicle.py`.

@@ -70,6 +70,7 @@ paths:
       parameters:
         - { name: dry_run, in: query, description: "Register nothing, and only refuse if any vehicle has one of the names.", schema: { type: boolean } }
         - { name: check_blocks, in: query, description: "Register nothing, and only refuse, with `Blocked`, if any session was revoked before the group knew its vehicle.", schema: { type: boolean } }
+        - { name: provisional, in: query, description: "None can have connected yet, so refuse with `NameTaken` if an unregistered vehicle has used one of the sessions. An enroller's call always does.", schema: { type: boolean } }
         - { name: over_revoked, in: query, description: "For an admin. Let them have names that revoked sessions have.", schema: { type: boolean } }
       requestBody:
         required: true

@@ -178,6 +178,9 @@ pub struct RegisterQuery {
     pub dry_run: bool,
     /// Let them have names that revoked sessions have. Only an admin may.
     pub over_revoked: bool,
+    /// None can have connected yet, so refuse if an unregistered vehicle has used one of these sessions.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub provisional: bool,
 }
 
 /// The query string of a call to replace a vehicle's key.

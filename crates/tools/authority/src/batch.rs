@@ -39,6 +39,7 @@ impl Batch {
     #[must_use]
     pub fn provisional(mut self, is_provisional: bool) -> Self {
         self.enroller.is_provisional = is_provisional;
+        self.ledger.is_provisional = is_provisional;
         self
     }
 

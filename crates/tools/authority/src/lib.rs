@@ -44,7 +44,7 @@ pub use delegate::Delegate;
 pub use endings::EndingList;
 pub use enroller::Enroller;
 pub use error::{Error, PlanError};
-pub use ledger::{read_every_key, read_key_replacements, read_ledger};
+pub use ledger::{read_every_key, read_key_replacements, read_ledger, read_provisional_keys};
 pub use moves::UnnotedMoves;
 pub use new_key::{NewKey, PendingKey};
 pub use paths::Paths;

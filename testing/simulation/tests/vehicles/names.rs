@@ -94,7 +94,8 @@ fn only_its_own_name_is_taken_and_from_an_enroller_only_with_the_registered_key(
 
     // These have connected, so nothing shows an enroller's key to be theirs.
     let by_an_enroller = world.registration(0..VEHICLES, false);
-    carry_out(&mut world, by_an_enroller.clone());
+    let refusal = world.answer_to(by_an_enroller.clone()).err();
+    assert!(matches!(refusal, Some(Refusal::NameTaken { .. })));
     assert_eq!(in_summaries(&mut world), expected(&world, 0));
 
     let Request::Register {

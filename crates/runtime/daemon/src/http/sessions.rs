@@ -35,6 +35,7 @@ pub async fn find(api: Api, Path(name): Path<String>) -> Reply {
 pub struct RegisterQuery {
     dry_run: bool,
     over_revoked: bool,
+    provisional: bool,
     check_blocks: bool,
 }
 
@@ -57,8 +58,9 @@ pub async fn register(
             "{session} is not the session of a vehicle named {name}"
         ));
     }
-    if query.over_revoked && (query.dry_run || !api.is_admin()) {
-        return invalid("`over_revoked` is only for an admin, and not with `dry_run`".into());
+    if query.over_revoked && (query.dry_run || query.provisional || !api.is_admin()) {
+        let why = "`over_revoked` is only for an admin, and not with `dry_run` or `provisional`";
+        return invalid(why.into());
     } else if query.check_blocks {
         let sessions = vehicles.iter().map(|it| it.session).collect();
         return match query.dry_run || query.over_revoked {
@@ -82,7 +84,8 @@ pub async fn register(
     });
     let vehicles = vehicles.collect::<Result<_, api::BadName>>();
     let vehicles = vehicles.map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
-    let by_admin = api.is_admin();
+    // Only an admin can vouch that a session's earlier reports are this vehicle's.
+    let by_admin = api.is_admin() && !query.provisional;
     let request = match query.over_revoked {
         true => Request::RegisterOverRevoked(vehicles),
         false => Request::Register { vehicles, by_admin },

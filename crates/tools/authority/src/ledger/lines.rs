@@ -14,6 +14,7 @@ use crate::Error;
 
 /// Stands for the first byte of some new lines until all of them are on the disk, so that a crash leaves all or none.
 pub(super) const UNCOMMITTED: u8 = 0;
+pub(super) const PROVISIONAL: &str = "provisional";
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
 
 pub(super) struct Line<'a> {
@@ -21,6 +22,7 @@ pub(super) struct Line<'a> {
     pub session: SessionId,
     pub public_key: PublicKey,
     pub replacements: u8,
+    pub is_provisional: bool,
 }
 
 /// Where the lines that count end. Whatever follows never had its credentials handed out.
@@ -79,11 +81,12 @@ fn cells(line: &str) -> impl Iterator<Item = &str> {
 }
 
 fn parse(line: &str) -> Option<Line<'_>> {
-    let mut cells = cells(line);
+    let mut cells = cells(line).peekable();
     let entry = Line {
         name: cells.next().filter(|it| !it.contains('\0'))?,
         session: cells.next()?.parse().ok()?,
         public_key: PublicKey(FromHex::from_hex(cells.next()?).ok()?),
+        is_provisional: cells.next_if_eq(&PROVISIONAL).is_some(),
         replacements: match cells.next() {
             None | Some("") => 0,
             Some(count) => count.parse().ok()?,

@@ -1,5 +1,6 @@
 //! The record of every vehicle enrolled: one `name,session,public key` line each, only ever appended to.
 //! A line that replaces a key has a fourth field, which is the group's count of that session's replacements.
+//! For a vehicle that cannot report before it is registered, that field is `provisional`.
 //!
 //! A session id holds 48 bits of a name's hash, and among 20 million names two are as likely as not to share those. In
 //! one shard they would fence each other's keys for ever, so the ledger gives the second its next choice of id. Commands
@@ -18,7 +19,7 @@ use std::{
 use api::Registration;
 use wire::{Prefix, PublicKey, SessionId};
 
-use self::lines::{End, UNCOMMITTED};
+use self::lines::{End, PROVISIONAL, UNCOMMITTED};
 use crate::{Error, Name};
 
 /// Holds the file's lock, so that two enrolments at once cannot both take a name.
@@ -37,6 +38,8 @@ pub(crate) struct Ledger {
     /// Those that are spoken for, and not recorded. They too go by their bits within the shard.
     chosen: HashSet<SessionId>,
     unwritten: String,
+    /// Of the vehicles that are being recorded.
+    pub(crate) is_provisional: bool,
 }
 
 /// All that a ledger, or a copy of one, lists. A session whose key was replaced has the last one.
@@ -68,6 +71,15 @@ pub fn read_key_replacements(path: &Path) -> Result<HashMap<SessionId, u8>, Erro
         counts.insert(line.session, line.replacements);
     })?;
     Ok(counts)
+}
+
+/// The keys that cannot report before they are registered.
+pub fn read_provisional_keys(path: &Path) -> Result<HashSet<[u8; 32]>, Error> {
+    let mut keys = HashSet::new();
+    lines::scan(&open_to_read(path)?, path, |line| {
+        keys.extend(line.is_provisional.then_some(line.public_key.0));
+    })?;
+    Ok(keys)
 }
 
 fn open_to_read(path: &Path) -> Result<File, Error> {
@@ -121,6 +133,7 @@ impl Ledger {
             names_like_ids,
             chosen,
             unwritten,
+            is_provisional: false,
         }
     }
 
@@ -232,6 +245,8 @@ impl Ledger {
         self.unwritten += &format!("{name},{session},{}", hex::encode(key.0));
         if replacements > 0 {
             self.unwritten += &format!(",{replacements}");
+        } else if self.is_provisional {
+            self.unwritten += &format!(",{PROVISIONAL}");
         }
         self.unwritten.push('\n');
         self.index(name.to_string(), session);

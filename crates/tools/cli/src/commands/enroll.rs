@@ -218,7 +218,11 @@ impl Enroll {
             );
         }
         let blocked = check_none_is_blocked(&blocked);
-        register_unless_offline(group, has_answered, enrolled).and(blocked)
+        let query = api::RegisterQuery {
+            provisional: is_provisional.get(),
+            ..Default::default()
+        };
+        register_unless_offline(group, has_answered, enrolled, query).and(blocked)
     }
 
     /// A mistyped name would give the vehicles to nobody.

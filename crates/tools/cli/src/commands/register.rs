@@ -1,6 +1,9 @@
 //! `register`: tells the group of vehicles that were enrolled away from it.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{Refusal, RegisterQuery, Registration};
@@ -43,13 +46,14 @@ impl Register {
         let registered = count(vehicles.len(), "vehicle");
         let query = RegisterQuery {
             over_revoked: self.over_revoked,
-            dry_run: false,
+            ..Default::default()
         };
         let [blocked, blocked_before] = blocked_among(&mut group, &vehicles)?;
         if !blocked_before.is_empty() {
             eprintln!("note: {}", about_a_block(&blocked_before));
         }
-        let refused = register_all_that_have_shards(&mut group, vehicles, query)?;
+        let provisional = authority::read_provisional_keys(&ledger)?;
+        let refused = register_listed(&mut group, vehicles, &provisional, query)?;
         let refused = without_the_replaced(&mut group, &ledger, refused)?;
         let mut outcome = ensure_none(&refused).with_context(|| {
             format!(
@@ -132,6 +136,7 @@ pub fn register_unless_offline(
     group: anyhow::Result<Group>,
     has_answered: bool,
     vehicles: Vec<Registration>,
+    query: RegisterQuery,
 ) -> anyhow::Result<()> {
     let reached = group.and_then(|mut group| match has_answered {
         true => Ok(group),
@@ -146,7 +151,7 @@ pub fn register_unless_offline(
             return Ok(());
         }
     };
-    let refused = register_all_that_may_be(&mut group, vehicles, Default::default()).context(
+    let refused = register_all_that_may_be(&mut group, vehicles, query).context(
         "all are enrolled, but some may not be registered; keep their credentials, and run `wrenfield register`",
     )?;
     ensure_none(&refused).context(TAKEN_MEANWHILE)
@@ -167,8 +172,31 @@ pub fn ensure_none(refused: &[Refused]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A vehicle with a `provisional` key cannot have reported. So if its session has been used, that was by another vehicle.
+pub fn register_listed(
+    group: &mut Group,
+    mut vehicles: Vec<Registration>,
+    provisional: &HashSet<[u8; 32]>,
+    query: RegisterQuery,
+) -> anyhow::Result<Vec<Refused>> {
+    let new = vehicles.extract_if(.., |it| provisional.contains(&it.public_key.0));
+    let as_new = RegisterQuery {
+        provisional: true,
+        ..Default::default()
+    };
+    let new = new.collect();
+    // These go first, since they may be in the field.
+    let mut refused = register_all_that_have_shards(group, vehicles, query)?;
+    let mut new = register_all_that_have_shards(group, new, as_new)?;
+    let has_namesake = |it: &mut Refused| matches!(it.1, Refusal::NameTaken { wanted, holder } if wanted != holder);
+    let again = new.extract_if(.., |it| query.over_revoked && has_namesake(it));
+    let again = again.map(|it| it.0).collect();
+    refused.extend(register_all_that_have_shards(group, again, query)?);
+    Ok([refused, new].concat())
+}
+
 /// Also passes over the vehicles of shards that the group does not have, as after a restore has lost their site.
-pub fn register_all_that_have_shards(
+fn register_all_that_have_shards(
     group: &mut Group,
     mut vehicles: Vec<Registration>,
     query: RegisterQuery,
@@ -217,7 +245,7 @@ pub fn register_all_that_may_be(
 pub fn check_names_are_free(group: &mut Group, vehicles: &[Registration]) -> anyhow::Result<()> {
     let query = RegisterQuery {
         dry_run: true,
-        over_revoked: false,
+        ..Default::default()
     };
     for some in vehicles.chunks(Registration::MAX_IN_A_CALL) {
         if let Some((place, why)) = first_refused(group, some, query)? {

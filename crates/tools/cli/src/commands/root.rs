@@ -1,7 +1,7 @@
 //! `root`: replacing the root key with the successor that was named in advance.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     path::PathBuf,
     thread,
     time::{Duration, Instant},
@@ -19,7 +19,7 @@ use wire::SessionId;
 
 use super::{
     keys::{rekey_fresh, rekey_fresh_at},
-    register::register_all_that_have_shards,
+    register::register_listed,
 };
 use crate::{
     consent::Consent,
@@ -485,7 +485,9 @@ impl Retire {
         // Of two lists that have a vehicle, the one that has counted more replacements has its key.
         let own_list = Some(paths.ledger()).filter(|it| it.exists());
         let (mut ours, mut replacements) = (BTreeMap::new(), BTreeMap::new());
+        let mut provisional = HashSet::new();
         for list in self.lists.iter().chain(&own_list) {
+            provisional.extend(authority::read_provisional_keys(list)?);
             let counts = authority::read_key_replacements(list)?;
             for vehicle in authority::read_ledger(list)? {
                 let (session, count) = (vehicle.session, counts[&vehicle.session]);
@@ -495,7 +497,7 @@ impl Retire {
                 }
             }
         }
-        let pinned = ours.len() - pin_keys(&mut group, &ours)?.len();
+        let pinned = ours.len() - pin_keys(&mut group, &ours, &provisional)?.len();
         println!("registered the keys of {}", text::count(pinned, "vehicle"));
         let series = rekey_fresh(&mut authority, &mut group, retirement.clone())?;
         authority.note_retirement(&retirement)?;
@@ -507,17 +509,17 @@ impl Retire {
             "copy root.pem and revoked.txt from any folder here to those that are kept elsewhere"
         );
         // Only now has a thief lost the means to add more.
-        self.end_strangers(&mut group, &ours, &replacements)
+        self.end_strangers(&mut group, (&ours, &provisional), &replacements)
             .context("the root is retired, but the vehicles that are not on record may still report; run this again")
     }
 
     fn end_strangers(
         &self,
         group: &mut Group,
-        ours: &BTreeMap<SessionId, Registration>,
+        (ours, provisional): (&BTreeMap<SessionId, Registration>, &HashSet<[u8; 32]>),
         replacements: &BTreeMap<SessionId, u8>,
     ) -> anyhow::Result<()> {
-        let taken = pin_keys(group, ours)?;
+        let taken = pin_keys(group, ours, provisional)?;
         let mut strangers = BTreeMap::new();
         let (layout, mut cursors) = (group.ask(Client::directory)?.layout, vec![None]);
         while let Some(cursor) = cursors.pop() {
@@ -593,9 +595,10 @@ impl Retire {
 fn pin_keys(
     group: &mut Group,
     vehicles: &BTreeMap<SessionId, Registration>,
+    provisional: &HashSet<[u8; 32]>,
 ) -> anyhow::Result<BTreeSet<SessionId>> {
     let (vehicles, mut taken) = (vehicles.values().cloned().collect(), BTreeSet::new());
-    for (vehicle, why) in register_all_that_have_shards(group, vehicles, Default::default())? {
+    for (vehicle, why) in register_listed(group, vehicles, provisional, Default::default())? {
         match why {
             Refusal::SessionTaken(_) => drop(taken.insert(vehicle.session)),
             why => println!("{} cannot be registered: {why}", vehicle.name),

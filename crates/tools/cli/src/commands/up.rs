@@ -204,9 +204,12 @@ fn register_fleet(paths: &Paths, names: Vec<String>, fleet: &[Credentials]) {
         public_key: it.certificate.public,
     };
     let vehicles = names.into_iter().zip(fleet).map(describe).collect();
-    if let Err(error) =
-        super::register::register_unless_offline(Target::default().connect(paths), false, vehicles)
-    {
+    if let Err(error) = super::register::register_unless_offline(
+        Target::default().connect(paths),
+        false,
+        vehicles,
+        Default::default(),
+    ) {
         eprintln!("warning: {error:#}");
     }
 }

@@ -224,10 +224,16 @@ impl Leader {
     ) -> Result<(), Refusal> {
         (self.reservations.drafted).retain(|id, _| view.index.name(*id).is_none());
         self.ensure_none_is_taken(vehicles, view)?;
+        let is_used = |it: Session| it.is_a_vehicles() && { it.public_key }.is_none();
+        let mut ids = vehicles.iter().map(|it| it.0);
+        if let Some(holder) = ids.find(|&it| !by_admin && is_used(self.session(it, view))) {
+            let wanted = holder;
+            return Err(Refusal::NameTaken { wanted, holder });
+        }
         let drafted = self.draft.bytes();
         for &(id, public_key, ref name) in vehicles {
             let session = self.session(id, view);
-            if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
+            if { session.public_key }.is_none() {
                 self.draft.push(&Record::Register {
                     session: id,
                     public_key,
