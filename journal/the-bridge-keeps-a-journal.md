@@ -23,6 +23,6 @@ The bridge still chooses and claims its own numbers, and does not [ask for them]
 
 The first version trusted ids until it had seen one reused, which [dropped a message](bug-3120-a-first-reuse-of-an-id-dropped-a-message.md).
 
-Only Mosquitto was tried. The cost of the sync to the bridge's rate was not measured.
+Only Mosquitto was tried. A backlog of 60,000 messages of 100 bytes was timed with and without the journal, in turn, in development builds on a crowded machine. The bridge's CPU rose from 0.25, 0.31 and 0.32 s to 0.44, 0.42 and 0.44 s. It made 17 syncs, and wrote 14.6 MB. The rates were 90, 77 and 69 thousand a second before, and 56, 77 and 59 after.
 
 **Tests.** `gateways/killed_bridge_repeats_messages.py`, `gateways/part_of_a_killed_bridge_is_fenced.py`, and those in `bridge/journal.rs` and `bridge/redeliveries.rs`.

@@ -159,6 +159,42 @@ fn so_is_each_report_under_a_number_that_the_group_issued() {
     lend_often(van);
 }
 
+/// It may be told `Doubtful`, but only of a part that it has saved.
+#[test]
+fn a_gateway_that_asks_twice_under_a_chosen_number_is_never_misled() {
+    let (mut van, mut rng) = (Van::new(1), ChaCha8Rng::seed_from_u64(1));
+    let (mut from, mut made, mut doubts) = (Position::default(), 0, 0);
+    for round in 0..120 {
+        let (reports, is_a_repeat) = (rng.random_range(1..4), rng.random());
+        let first = bool::then(is_a_repeat, || van.send(DEPOT, Some(from), reports));
+        let was_saved = matches!(first, Some(PartOutcome::Saved(..)));
+        for _ in 0..rng.random_range(0..3) {
+            let others = rng.random_range(0..4);
+            van.lend(others);
+            made += others;
+            van.writer += rng.random_range(0..2);
+            if rng.random() {
+                van.ask(DEPOT);
+            }
+        }
+        if round % 30 == 10 {
+            van.split();
+        }
+        from = match van.send(DEPOT, Some(from), reports) {
+            PartOutcome::Doubtful(at) if was_saved => {
+                doubts += 1;
+                at
+            }
+            PartOutcome::Saved(end, _) => end,
+            PartOutcome::Conflict(at) | PartOutcome::Passed(at) => van.save(DEPOT, at, reports),
+            other => panic!("{other:?} in round {round}"),
+        };
+        made += reports;
+        assert_eq!(van.ask(DEPOT).next, made, "in round {round}");
+    }
+    assert!(doubts > 0);
+}
+
 fn lend_often(mut van: Van) {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let (mut from, mut made) = (Position::default(), 0);

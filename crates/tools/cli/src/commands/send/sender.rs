@@ -46,6 +46,8 @@ pub struct Sender {
     untaken: Option<anyhow::Error>,
     /// How many lines the outbox may have taken, although it failed.
     in_doubt: usize,
+    /// The outbox ends with the place of a line that it failed to store. That is no loss, since a repeat takes the line.
+    ends_in_a_gap: bool,
     /// Lines of this run's input that have gone into the outbox.
     pub taken: u64,
     /// Reports that the outbox has lost during this run, which may be an earlier run's.
@@ -72,6 +74,7 @@ impl Sender {
             taken_early: 0,
             untaken: None,
             in_doubt: 0,
+            ends_in_a_gap: false,
             taken: 0,
             lost: 0,
         })
@@ -162,6 +165,7 @@ impl Sender {
             it.taken() - u64::from(it.lacks_its_newest())
         });
         if kept != counts(&self.client) {
+            self.ends_in_a_gap = true;
             return self.runs.close(kept, false);
         }
         self.runs.is_closed = true;
@@ -279,6 +283,7 @@ impl Sender {
     fn step(&mut self, wait: Duration) -> Result<bool, ClientError> {
         match self.client.step(wait) {
             Ok(event) => Ok(matches!(event, Some(Event::Acked(it)) if !it.released.is_empty())),
+            Err(ClientError::Lost(1)) if self.ends_in_a_gap && self.held() == 0 => Ok(true),
             Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
                 if let ClientError::Lost(count) = warning {
                     self.lost += count;
@@ -387,6 +392,7 @@ mod tests {
             taken_early: 0,
             untaken: None,
             in_doubt: 0,
+            ends_in_a_gap: false,
             taken: 0,
             lost: 0,
         };
