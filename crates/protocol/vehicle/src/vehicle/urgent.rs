@@ -450,6 +450,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let count = (end.next - 1 - self.held().start) as usize;
         // Each step is durable before the next, and a boot can tell how far they got.
         if is_saved {
+            // Only its place tells a boot that the footnote is of this report.
+            if let Some(urgent) = self.urgent_mut().filter(|it| !it.has_place(end)) {
+                urgent.store(Note::Waiting(urgent.waiting().sent_to(end, false)))?;
+            }
             self.store_footnote(end);
         }
         if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {

@@ -309,3 +309,20 @@ fn so_it_is_if_the_ordinary_flash_takes_no_write_through_several_urgent_reports(
         assert!(!tracker.was_renumbered && tracker.is_all_saved_once());
     }
 }
+
+/// Bug 3151.
+#[test]
+fn an_urgent_report_whose_place_could_not_be_stored_is_saved_once_if_the_power_fails_at_its_ack() {
+    for power in (2..6000).step_by(53) {
+        let mut tracker = Tracker::new(2);
+        tracker.push(true);
+        tracker.chips[1].0.borrow_mut().is_locked = true;
+        while tracker.group.session.saved.is_empty() {
+            tracker.step(0.0);
+        }
+        tracker.reboot();
+        tracker.chips[1].0.borrow_mut().power = power;
+        (0..100).for_each(|_| tracker.step(0.0));
+        assert!(tracker.is_all_saved_once(), "{power}");
+    }
+}
