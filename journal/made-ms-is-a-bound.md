@@ -13,7 +13,7 @@ Reports are stamped by a clock that counts only time that has passed. The outbox
 - **How far the date has been set forward while the vehicle ran.** A jump between two dates was taken for a sleep. The C header already asks for a `now` that runs through sleeps, so it is now a setting. The Rust client's date is never set, so it calls `set_steady_date`, and its sleeps still count.
 - **Which stamps were guesses, and how far behind they proved to be.** That is the lead which bug 2245 left, with three spans for its one. A fourth merges the oldest two under the greater correction, which errs late.
 
-A date that is behind the last report counts as no date. Otherwise a flat battery at one boot would age that boot's reports at the next.
+A date that is behind the last report counts as no date. Otherwise a flat battery at one boot would age that boot's reports at the next. The date that follows it is [a setting](bug-3150-a-date-after-a-wrong-one-aged-reports.md).
 
 ## What lost
 

@@ -23,6 +23,8 @@ pub(super) struct Times {
     /// What the clock said when `now` was zero. To round that would cost each report that outlives a boot up to a second.
     at_boot_ms: u64,
     has_met_the_outbox: bool,
+    /// It has been told a date in this boot, and one that is not behind its last report.
+    was_told: bool,
     has_date: bool,
     /// What the date was when `now` was zero, if that was told before it had met the outbox.
     told_ms: Option<u64>,
@@ -52,21 +54,20 @@ impl Times {
         seconds(self.at_boot_ms.max(told_ms), now)
     }
 
-    /// Takes a date, as it was when `now` was zero. Says whether the [`Clock`] may have changed.
-    fn follow(&mut self, date_ms: u64, is_steady: bool) -> bool {
+    /// Takes a date, as it was when `now` was zero. Only a boot's first can say how long the vehicle was off.
+    fn follow(&mut self, date_ms: u64, is_steady: bool) {
         let at_boot_ms = date_ms.saturating_sub(self.clock.lead_ms);
         let jump_ms = at_boot_ms.saturating_sub(self.at_boot_ms);
+        let has_passed = !core::mem::replace(&mut self.was_told, true) || is_steady;
+        let passed_ms = jump_ms * u64::from(has_passed);
         if !self.has_date && at_boot_ms.saturating_add(ROUNDING_MS) >= self.at_boot_ms {
-            self.clock.on_date(self.last_stamp, jump_ms);
-            (self.at_boot_ms, self.has_date) = (self.at_boot_ms + jump_ms, true);
+            self.clock.on_date(self.last_stamp, passed_ms);
+            self.has_date = true;
         } else if jump_ms < JITTER_MS {
-            return false;
-        } else if is_steady {
-            self.at_boot_ms = at_boot_ms;
-        } else {
-            self.clock.lead_ms += jump_ms;
+            return;
         }
-        true
+        self.at_boot_ms += passed_ms;
+        self.clock.lead_ms += jump_ms - passed_ms;
     }
 
     /// Both times are rounded down, so a second less is never too old. Most reports then have no age, which costs no byte.
@@ -126,12 +127,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     fn follow_date(&mut self, date_ms: u64, is_steady: bool) {
-        if self.times.follow(date_ms, is_steady) && self.pending() > 0 {
+        self.times.follow(date_ms, is_steady);
+        if self.pending() > 0 {
             self.store_clock();
         }
     }
 
-    /// If that fails, it is tried again at the next push.
+    /// If that fails, it is tried again at the next push or date.
     fn store_clock(&mut self) -> bool {
         self.outbox.clock() == self.times.clock || self.outbox.save_clock(self.times.clock).is_ok()
     }

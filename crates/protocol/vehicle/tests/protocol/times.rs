@@ -654,6 +654,40 @@ fn a_step_of_the_clock_between_two_dates_ages_no_report() {
     }
 }
 
+/// Bug 3150. Its clock has no battery, and starts each boot at the same date.
+#[test]
+fn nor_does_one_that_follows_a_date_behind_the_last_report() {
+    for reboots in [false, true] {
+        let mut world = out_of_coverage();
+        world.vehicle.set_date(HOUR, world.now);
+        push_every_5_s(&mut world, 3);
+        world.reboot();
+        world.vehicle.set_date(HOUR, world.now);
+        push_every_5_s(&mut world, 1);
+        world.vehicle.set_date(720 * HOUR, secs(0));
+        push_every_5_s(&mut world, 1);
+        if reboots {
+            world.reboot();
+            world.vehicle.set_date(720 * HOUR, secs(0));
+        }
+        return_to_coverage(&mut world);
+        let errors = errors(&world);
+        assert!(errors.iter().all(|it| *it >= 0.0), "too early: {errors:?}");
+    }
+}
+
+#[test]
+#[should_panic = "too early"]
+fn known_issue_1001_nor_does_one_while_the_vehicle_is_off() {
+    let mut world = out_of_coverage();
+    world.vehicle.set_date(HOUR, secs(0));
+    push_every_5_s(&mut world, 1);
+    world.reboot();
+    world.vehicle.set_date(2 * HOUR, secs(0));
+    return_to_coverage(&mut world);
+    assert!(errors(&world)[0] >= 0.0, "too early");
+}
+
 #[test]
 fn a_step_of_a_steady_clock_is_a_sleep_and_counts() {
     let mut world = out_of_coverage();
