@@ -1,6 +1,6 @@
 # Bug 2045: misreads from a boot through one push erased the whole outbox
 
-Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports out of the staked sectors. The rest of this entry is from before that.
+Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports out of the staked sectors. It is open for those that an earlier release left there, and `known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake` is expected to fail. The rest of this entry is from before that.
 
 A chip that misreads throughout `open` looks blank, or like junk. The first checkpoint then erased one sector after another, as each failed to read back.
 

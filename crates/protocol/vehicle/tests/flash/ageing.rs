@@ -205,6 +205,56 @@ fn a_chip_that_misreads_throughout_a_boot_is_not_taken_for_blank_and_loses_nothi
     }
 }
 
+fn after_a_boot_that_misreads(chip: &Chip) -> Contents {
+    let shared = chip.powered();
+    shared.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, 0xff));
+    assert!(FlashOutbox::open(shared.clone(), &OWNER).is_err());
+    Contents::of(&shared.copy().boot().0)
+}
+
+#[test]
+#[should_panic = "reports were erased"]
+fn known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake() {
+    let mut chip = Chip::new(16, 8);
+    chip.is_trusted = true;
+    let (mut outbox, shared) = chip.boot();
+    while outbox.push(&report(outbox.len())).is_ok() {}
+    let mut chip = shared.copy();
+    chip.is_trusted = false;
+    let found = after_a_boot_that_misreads(&chip);
+    assert!(found == Contents::of(&outbox), "reports were erased");
+}
+
+fn cut_the_power_and_then_misread(sectors: u32) {
+    let at = |next| Position {
+        next,
+        ..Position::default()
+    };
+    let (mut outbox, shared) = Chip::new(sectors, 8).boot();
+    while outbox.push(&report(outbox.len())).is_ok() {}
+    for next in 1..12 {
+        outbox.number_from(at(next)).unwrap();
+        for power in (2..5000).step_by(97) {
+            let (mut outbox, cut) = shared.copy().boot();
+            cut.0.borrow_mut().power = power;
+            let _ = outbox.number_from(at(next));
+            let found = after_a_boot_that_misreads(&cut.copy());
+            assert!(found.position == Some(at(next)), "it has forgotten");
+        }
+    }
+}
+
+#[test]
+fn five_sectors_keep_their_checkpoint_through_a_power_cut_and_then_such_a_boot() {
+    cut_the_power_and_then_misread(5);
+}
+
+#[test]
+#[should_panic = "it has forgotten"]
+fn known_issue_3153_so_do_four() {
+    cut_the_power_and_then_misread(4);
+}
+
 /// Bug 3007.
 #[test]
 fn a_chip_that_erases_but_takes_no_write_keeps_its_last_checkpoint() {
@@ -224,11 +274,9 @@ fn a_chip_that_erases_but_takes_no_write_keeps_its_last_checkpoint() {
     }
 }
 
-#[test]
-fn a_full_flash_still_takes_checkpoints_when_the_sector_of_either_dies() {
-    for (sectors, nth, earlier) in
-        (0..16).flat_map(|it| [(4, 0, it), (4, 1, it), (5, 0, it), (5, 1, it)])
-    {
+/// Fills the flash, has the sector of either checkpoint die, and then writes `count` more.
+fn kill_a_mirror(sectors: u32, count: usize) {
+    for (nth, earlier) in (0..16).flat_map(|it| [(0, it), (1, it)]) {
         let (mut outbox, shared) = Chip::new(sectors, 8).boot();
         (0..earlier).for_each(|_| outbox.number_from(Position::default()).unwrap());
         while outbox.push(&report(0)).is_ok() {}
@@ -237,11 +285,22 @@ fn a_full_flash_still_takes_checkpoints_when_the_sector_of_either_dies() {
         let dead = mirrors.nth(nth).unwrap();
         (shared.0.borrow_mut().stuck).extend((dead..dead + 2048).step_by(16).map(|at| (at, 0xff)));
 
-        // Four sectors have no spare, but only a reserve.
-        let count = if sectors == 4 { 3 } else { 30 };
         let is_written = (0..count).all(|_| outbox.number_from(Position::default()).is_ok());
-        assert!(is_written, "{sectors} {nth} {earlier}");
+        assert!(is_written, "it has no room: {sectors} {nth} {earlier}");
     }
+}
+
+#[test]
+fn a_full_flash_still_takes_checkpoints_when_the_sector_of_either_dies() {
+    kill_a_mirror(5, 30);
+    // Four sectors have no spare, but only a reserve.
+    kill_a_mirror(4, 3);
+}
+
+#[test]
+#[should_panic = "it has no room"]
+fn known_issue_3154_so_it_does_for_good_with_no_spare() {
+    kill_a_mirror(4, 30);
 }
 
 /// Bug 2240.

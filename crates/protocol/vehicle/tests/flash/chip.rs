@@ -29,6 +29,8 @@ pub struct Chip {
     pub is_locked: bool,
     /// It ignores writes, but erases.
     pub refuses_writes: bool,
+    /// The outbox then puts reports in the middle sector, as earlier releases did.
+    pub is_trusted: bool,
     /// How many reads there have been since it booted.
     pub reads: usize,
 }
@@ -105,6 +107,7 @@ impl Chip {
             misread: None,
             is_locked: false,
             refuses_writes: false,
+            is_trusted: false,
             reads: 0,
         }
     }
@@ -157,6 +160,10 @@ impl Chip {
 impl Flash for Shared {
     fn geometry(&self) -> Geometry {
         self.0.borrow().geometry
+    }
+
+    fn can_misread(&self) -> bool {
+        !self.0.borrow().is_trusted
     }
 
     fn read(&self, address: u32, bytes: &mut [u8]) {

@@ -202,10 +202,17 @@ fn a_power_cut_in_any_save_neither_loses_a_command_nor_repeats_a_finished_one() 
 /// It has finished the command in the envelope, on flash of so many sectors, and has perhaps sent the result.
 fn after_a_command(sectors: u32, has_told: bool) -> (Bench, Vec<u8>) {
     let mut bench = Bench::new(7);
-    bench.chip = Chip::new(sectors, 8).powered();
+    bench.chip = Chip::new(sectors.max(6), 8).powered();
     bench.reboot();
     let envelope = bench.sign(command(1, 1, b"unlock"));
     bench.offer(&envelope);
+    // Only an earlier release would give two slots their first record.
+    if sectors == 4 {
+        let mut chip = Chip::new(4, 8);
+        chip.bytes.copy_from_slice(&bench.chip.copy().bytes[..8192]);
+        bench.chip = chip.powered();
+        bench.reboot();
+    }
     match has_told {
         true => bench.finish(),
         false => bench.inbox.finish(b"done").unwrap(),
@@ -216,7 +223,7 @@ fn after_a_command(sectors: u32, has_told: bool) -> (Bench, Vec<u8>) {
 /// Bug 904.
 #[test]
 fn no_wrong_bit_or_ruined_sector_has_a_finished_command_handed_over_again() {
-    for (sectors, has_told) in [(6, false), (6, true), (8, false), (8, true)] {
+    for (sectors, has_told) in [4, 6, 8].map(|it| [(it, false), (it, true)]).concat() {
         let (mut bench, envelope) = after_a_command(sectors, has_told);
         let sound = bench.chip.copy();
         for at in (0..sound.bytes.len()).step_by(61) {
@@ -237,7 +244,7 @@ fn no_wrong_bit_or_ruined_sector_has_a_finished_command_handed_over_again() {
 /// Bug 904.
 #[test]
 fn no_spell_of_reading_as_erased_has_a_finished_command_handed_over_again() {
-    for (sectors, has_told) in [(6, false), (6, true), (8, false), (8, true)] {
+    for (sectors, has_told) in [4, 6, 8].map(|it| [(it, false), (it, true)]).concat() {
         let (mut bench, envelope) = after_a_command(sectors, has_told);
         let sound = bench.chip.copy();
         let firsts = (0..100).step_by(5);
@@ -253,7 +260,9 @@ fn no_spell_of_reading_as_erased_has_a_finished_command_handed_over_again() {
                 )
                 .ok()
             };
-            bench.inbox = (0..3).find_map(open).unwrap();
+            // Two slots are refused for as long as the spell lasts.
+            let tries = if sectors == 4 { length + 3 } else { 3 };
+            bench.inbox = (0..tries).find_map(open).unwrap();
 
             let receipt = (0..30).find_map(|_| bench.offer(&envelope));
             assert_eq!(receipt, Some(Handled::Done), "{length} reads from {first}");
@@ -326,6 +335,21 @@ fn a_finished_command_that_has_no_second_copy_outlasts_a_spell() {
         let receipt = after_a_reset_in_a_spell(&mut bench, &envelope, 0xff);
         assert_eq!(receipt, Some(Handled::Done));
     }
+}
+
+/// Release 0.2.0 kept one copy of a finished record, which could be in the first slot.
+#[test]
+#[should_panic = "handed over again"]
+fn known_issue_3152_so_does_one_that_an_earlier_release_finished() {
+    let (mut bench, envelope) = after_a_command(6, false);
+    let mut chip = bench.chip.copy();
+    // The open record is in the first slot, and the finished one in the other two.
+    chip.bytes.rotate_right(4096);
+    chip.bytes[2 * 4096..].fill(0xff);
+    bench.chip = chip.powered();
+
+    after_a_reset_in_a_spell(&mut bench, &envelope, 0xff);
+    assert!(bench.inbox.command().is_none(), "handed over again");
 }
 
 /// Bug 1710.
