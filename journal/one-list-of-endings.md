@@ -27,7 +27,7 @@ The command does not write what it asked for. It asks the shard what is now ende
 - **A recovery** takes an entry only if its log has given out no number since. That fails if an earlier recovery came after the entry, or a blackout that was followed by reports.
 - **A restore** takes it as a lost history's: an erasure goes by its date, and a key that was given later stays. A van whose new key only the list has is revoked, as `--revoked` does.
 
-**Entries are not signed.** Only an admin may hand them to a shard, and an admin may revoke, replace and erase in any case. Whoever can write the folder has that credential, or the root key.
+Its admin [signs it](bug-3140-faults-of-the-list-of-endings.md).
 
 ## Costs
 

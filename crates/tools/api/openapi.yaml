@@ -919,15 +919,15 @@ paths:
   /v1/sessions/{session}/endings:
     post:
       operationId: describeEndings
-      summary: What the group has ended of a vehicle, as a line for the operator's list
+      summary: What the group has ended of a vehicle
       description: >-
         It changes nothing, and needs group version 4. With no archive, a revocation, a new key or an erasure is only as safe as a report.
-        To make it outlast an unsafe recovery or a restore, add this answer to the list that `wrenfield --endings` names, or run `wrenfield confirm`.
+        To make it outlast an unsafe recovery or a restore, run `wrenfield confirm`, which signs this answer and adds it to the operator's list.
       parameters:
         - $ref: "#/components/parameters/session"
       responses:
         "200":
-          description: Keep it as it is, on one line.
+          description: Its form may change.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Problem" }
 

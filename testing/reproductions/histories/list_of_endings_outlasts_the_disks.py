@@ -3,16 +3,21 @@ three are then lost, and the operator makes an unsafe recovery from the same fol
 A second recovery, with the same list, must spare the key that the van has been given since, and what it has saved.
 
 `split`: their shard has split before. `interrupted`: the command is killed before it has given its list.
-`restore`: the group is instead restored from copies that were made before the changes."""
+It is then run from a folder that has no list (bug 3141).
+`restore`: the group is instead restored from copies that were made before the changes.
+`edited`: a line is copied for another van, which must lose nothing (bug 3140).
+`late`: the list turns up only after the recovery, and what is not in force must be named (bug 3142).
+`confirmed`: the changes are made with no list, as through the API, and then confirmed (bug 3143)."""
 
 import fcntl
 import os
 import subprocess as sp
 import sys
+from pathlib import Path
 
-from group import need, verdict
+from group import is_refused, need, verdict
 from restore_rig import wait_for
-from sources_rig import begin_unsafe_recovery, is_acknowledged, tracker
+from sources_rig import begin_unsafe_recovery, is_acknowledged, say, tracker
 from survivors_rig import LOST, Survivors
 
 os.environ.pop("WRENFIELD_ENDINGS", None)
@@ -46,8 +51,8 @@ if "split" in sys.argv:
     # The parent's reports are then in coded pieces, which two disks cannot give back.
     g.must("split", int(g.van[:4], 16))
     need(g.report("van", ["private-in-the-child"], patience=60), "an ack")
-for name in "refitted", "bystander":
-    g.enroll(name)
+sessions = {name: g.enroll(name) for name in ("refitted", "bystander")}
+for name in sessions:
     need(g.report(name, ["kept"], patience=60), "an ack")
 ended = {"the revoked van": tracker(g, "van"), "the replaced tracker": tracker(g, "refitted")}
 g.await_health()
@@ -56,9 +61,11 @@ if "restore" in sys.argv:
 else:
     g.stop_the_survivors()
 need(g.report("van", ["private-too"], patience=60), "an ack")
-g.must("revoke", "van")
-g.must("erase", "van", "--yes")
-g.must("enroll", "refitted", "--replace")
+listed, unlisted = Path(g.dir, "endings.jsonl"), g.copy_folder("unlisted")
+for change in ("revoke", "van"), ("erase", "van", "--yes"), ("enroll", "refitted", "--replace"):
+    g.must(*(["--endings", os.devnull] if "confirmed" in sys.argv else []), *change)
+if "confirmed" in sys.argv and any(say(g, "confirm", it).returncode for it in ("van", "refitted")):
+    verdict(True, "`confirm` adds nothing to the list")
 
 if "restore" in sys.argv:
     g.restore_and_tidy(disks=[f"{g.root}/copy{it}" for it in g.copied])
@@ -66,13 +73,35 @@ if "restore" in sys.argv:
     verdict(bool(faults), "; ".join(faults) or "every ending has lasted")
 
 g.lose_the_others()
-if "interrupted" in sys.argv:
+if "edited" in sys.argv:
+    text = listed.read_text()
+    others = text.replace(f'"session":{int(g.van, 16)}', f'"session":{int(sessions["bystander"], 16)}')
+    need(others != text, "the list names no session")
+    listed.write_text(text + others)
+    wait_for("the servers to be asked", lambda: "--yes" in g.run("unsafe-recover", *LOST, input="").stderr)
+    done = say(g, "unsafe-recover", *LOST, "--yes", timeout=60)
+    if "has been changed" not in done.stderr or g.directory_at(4)["layout"]["removed"]:
+        verdict(True, "an edited line was not refused before any change")
+    listed.write_text(text)
+if "late" in sys.argv:
+    found = listed.rename(f"{g.root}/found.jsonl")
+    g.recover_unsafely(None)
+    done = say(g, "--endings", found, "unsafe-recover", "--repeat-endings")
+    steps = "`enroll refitted --replace`", "`erase van`", "`revoke van`"
+    if not is_refused(done, "NOT in force") or not all(it in done.stderr for it in steps):
+        verdict(True, "endings that are not in force were not named")
+    for step in steps:
+        g.must(*step.strip("`").split(), *(["--yes"] if "erase" in step else []))
+    g.must("--endings", found, "unsafe-recover", "--repeat-endings")
+elif "interrupted" in sys.argv:
     wait_for("the order", begin_and_kill, 120)
     for site in "s1", "s2", "s3":
         g.add(site)
     wait_for("the advice", lambda: "--repeat-endings" in " ".join(g.status().get("advice", [])), 120)
     if "private" in g.run("query", "van", "--format", "text", "--skip-lost").stdout:
         faults.append("the erased report is given while the shard waits")
+    if not is_refused(g.run_from(unlisted, "unsafe-recover", "--repeat-endings"), "--endings"):
+        faults.append("a folder that has no list has ended the wait")
     g.must("unsafe-recover", "--repeat-endings")
     g.await_health()
 else:
@@ -80,7 +109,7 @@ else:
 check("after the recovery", ended, van=[], refitted=["kept"], bystander=["kept"])
 if not g.report("refitted", ["new"], patience=60):
     faults.append("the new tracker is refused")
-if faults or "interrupted" in sys.argv:
+if faults or {"interrupted", "edited", "late", "confirmed"} & set(sys.argv):
     verdict(bool(faults), "; ".join(faults) or "every ending has lasted")
 
 # The van's next report takes the number of one that the list says is erased.

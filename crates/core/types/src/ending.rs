@@ -1,6 +1,6 @@
 //! What a shard has ended of one session, in a form that can be kept elsewhere and handed back.
 
-use directory::Erasure;
+use directory::{Erasure, Statement};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,10 @@ pub struct Erased {
     pub date: WallTime,
     /// Whether it took every report that the vehicle had, and so means any other history's from before that date.
     pub is_whole: bool,
+}
+
+impl Statement for Ending {
+    const KIND: &str = "ending";
 }
 
 impl Ending {

@@ -1,11 +1,10 @@
 //! Commands to vehicles: the bodies of their calls, and how a sender signs one. `docs/commands.md` is the guide.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use bytes::Bytes;
 use keys::WallTime;
 use reqwest::Method;
-use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use types::mail;
 pub use types::mail::{
@@ -29,19 +28,14 @@ pub struct Signer {
 impl Signer {
     /// `dir` is a credentials directory that `wrenfield credential issue sender NAME` wrote.
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
-        let file = dir.join(KEY_FILE);
-        let unusable =
-            |problem: &dyn ToString| CredentialsError::new(file.clone(), problem.to_string());
         let credentials = Credentials::load(dir)?;
         let Identity::Sender(name) = credentials.identity().clone() else {
-            return Err(unusable(&"it is not a sender's key"));
+            return Err(CredentialsError::new(
+                dir.join(KEY_FILE),
+                "it is not a sender's key",
+            ));
         };
-        let pem = fs::read(&file).map_err(|it| unusable(&it))?;
-        let der = PrivateKeyDer::from_pem_slice(&pem).map_err(|it| unusable(&it))?;
-        // PKCS #8 ends with the seed. The certificate shows whether that was it.
-        let key = der.secret_der().last_chunk().map(RootKey::from_seed);
-        let key = key.filter(|it| it.public() == credentials.holder().key);
-        let key = key.ok_or_else(|| unusable(&"it was not issued by wrenfield"))?;
+        let key = credentials.statement_key(dir)?;
         Ok(Self { name, key })
     }
 

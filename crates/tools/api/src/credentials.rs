@@ -75,12 +75,7 @@ impl CredentialsError {
 impl Credentials {
     /// Reads [`ROOT_FILE`], [`CERTIFICATE_FILE`], [`KEY_FILE`] and any [`REVOKED_FILE`] and [`GROUP_FILE`] in `dir`.
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
-        let mut roots = RootCertStore::empty();
-        for root in read_certificates(dir.join(ROOT_FILE))? {
-            roots
-                .add(root)
-                .map_err(|problem| CredentialsError::new(dir.join(ROOT_FILE), problem))?;
-        }
+        let roots = read_roots(&[dir.join(ROOT_FILE)])?;
         let chain = read_certificates(dir.join(CERTIFICATE_FILE))?;
         let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE))
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
@@ -114,6 +109,22 @@ impl Credentials {
     /// All that the certificate's chain says.
     pub fn holder(&self) -> &Holder {
         &self.holder
+    }
+
+    /// The holder's own certificate.
+    pub(crate) fn certificate(&self) -> &CertificateDer<'static> {
+        &self.key.cert[0]
+    }
+
+    /// The holder's key, for what it signs outside TLS. `dir` is the one that these were loaded from.
+    pub(crate) fn statement_key(&self, dir: &Path) -> Result<wire::RootKey, CredentialsError> {
+        let file = dir.join(KEY_FILE);
+        let der = PrivateKeyDer::from_pem_file(&file)
+            .map_err(|problem| CredentialsError::new(file.clone(), problem))?;
+        // PKCS #8 ends with the seed. The certificate shows whether that was it.
+        let key = der.secret_der().last_chunk().map(wire::RootKey::from_seed);
+        key.filter(|it| it.public() == self.holder.key)
+            .ok_or_else(|| CredentialsError::new(file, "it was not issued by wrenfield"))
     }
 
     /// The same, but believing no certificate of `issuer`'s.
@@ -178,6 +189,16 @@ impl Credentials {
             .build()
             .expect("there is a root")
     }
+}
+
+pub(crate) fn read_roots(files: &[PathBuf]) -> Result<RootCertStore, CredentialsError> {
+    let mut roots = RootCertStore::empty();
+    for file in files {
+        for root in read_certificates(file.clone())? {
+            (roots.add(root)).map_err(|problem| CredentialsError::new(file.clone(), problem))?;
+        }
+    }
+    Ok(roots)
 }
 
 fn read_group(file: PathBuf) -> Result<Option<u64>, CredentialsError> {

@@ -14,6 +14,7 @@ mod client;
 pub mod commands;
 mod counters;
 pub mod credentials;
+pub mod endings;
 mod error;
 mod fallbacks;
 pub mod feed;

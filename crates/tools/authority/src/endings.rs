@@ -8,7 +8,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use api::Ending;
+use api::{
+    Ending,
+    endings::{Admins, Entry},
+};
 
 use crate::{Error, files};
 
@@ -17,14 +20,16 @@ pub struct EndingList {
     pub file: PathBuf,
     /// The operator has named the file, so that it is a mistake if there is none to read.
     pub is_named: bool,
+    /// Where the folder may have the certificates of its roots, past and present.
+    pub(crate) root_files: Vec<PathBuf>,
 }
 
 impl EndingList {
     /// They are on the disk when it returns.
-    pub fn add(&self, endings: &[Ending]) -> Result<(), Error> {
+    pub fn add(&self, entries: &[Entry]) -> Result<(), Error> {
         let line = |it| serde_json::to_string(it).expect("it has no map") + "\n";
         // A crash may have cut the last line short.
-        let lines = String::from_iter(["\n".into()].into_iter().chain(endings.iter().map(line)));
+        let lines = String::from_iter(["\n".into()].into_iter().chain(entries.iter().map(line)));
         let append = || {
             let mut file =
                 (File::options().append(true).create(true).mode(0o600)).open(&self.file)?;
@@ -51,67 +56,37 @@ impl EndingList {
         {
             return Ok(Vec::new());
         }
-        let mut endings = Vec::new();
+        let refuse = |number: usize, why: &str| {
+            let why = format!(
+                "line {number} {why}; put it back as it was, or take it out and repeat its command afterwards"
+            );
+            Error::invalid(&self.file, why)
+        };
+        let mut entries = Vec::new();
         for (line, number) in files::read_edited(&self.file)?.lines().zip(1..) {
-            match serde_json::from_str::<Ending>(line.trim_start_matches('\u{feff}')) {
-                Ok(ending) => endings.extend((ending.group == group).then_some(ending)),
+            match serde_json::from_str::<Entry>(line.trim_start_matches('\u{feff}')) {
+                Ok(entry) => entries.extend((entry.group() == group).then_some((entry, number))),
                 Err(error) if error.is_eof() => {}
-                Err(error) => {
-                    let why = format!(
-                        "line {number} is damaged ({error}); mend it, or take it out and repeat its command afterwards"
-                    );
-                    return Err(Error::invalid(&self.file, why));
-                }
+                Err(error) => return Err(refuse(number, &format!("is damaged ({error})"))),
             }
         }
-        Ok(endings)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use api::{GroupTime, KeyRecord};
-    use wire::SessionId;
-
-    use super::*;
-
-    fn revocation(group: u64, session: u64) -> Ending {
-        Ending {
-            group,
-            recovery: 0,
-            at: GroupTime(1),
-            key: KeyRecord {
-                session: SessionId(session),
-                name: None,
-                public_key: None,
-                key_serial: 0,
-                revoked: true,
-                replacements: Vec::new(),
-            },
-            erased: None,
+        if entries.is_empty() {
+            return Ok(Vec::new());
         }
+        let admins = self.admins()?;
+        let why = "has been changed, or is not signed by an admin that this folder's roots have certified";
+        let check = |(entry, number)| admins.ending_in(entry).ok_or_else(|| refuse(number, why));
+        entries.into_iter().map(check).collect()
     }
 
-    #[test]
-    fn a_list_outlasts_a_crash_and_an_editor_but_names_a_damaged_line() {
-        let folder = tempfile::tempdir().unwrap();
-        let (file, is_named) = (folder.path().join("list"), true);
-        let list = EndingList { file, is_named };
-        assert!(list.of_group(1).is_err());
-
-        list.add(&[revocation(1, 7), revocation(2, 8)]).unwrap();
-        let text = fs::read_to_string(&list.file).unwrap();
-        let saved = format!("\u{feff}{}{}", text.replace('\n', "\r\n"), &text[1..30]);
-        fs::write(&list.file, saved).unwrap();
-        list.add(&[revocation(1, 9)]).unwrap();
-        assert_eq!(
-            list.of_group(1).unwrap(),
-            [revocation(1, 7), revocation(1, 9)]
-        );
-
-        fs::write(&list.file, text.replace("revoked", "revolted")).unwrap();
-        assert!(list.of_group(1).unwrap_err().to_string().contains("line 2"));
+    fn admins(&self) -> Result<Admins, Error> {
+        let found = Vec::from_iter(self.root_files.iter().filter(|it| it.exists()).cloned());
+        let refuse = |why| Error::invalid(&self.file, format!("it cannot be checked: {why}"));
+        if found.is_empty() {
+            return Err(refuse(
+                "the folder has neither authority/ nor admin/".into(),
+            ));
+        }
+        Admins::under(&found).map_err(|it| refuse(it.to_string()))
     }
 }

@@ -68,7 +68,17 @@ impl Paths {
         EndingList {
             file: (self.endings.clone()).unwrap_or_else(|| self.dir.join("endings.jsonl")),
             is_named: self.endings.is_some(),
+            root_files: vec![
+                self.root_certificates(),
+                self.retired_roots(),
+                self.admin().join(ROOT_FILE),
+            ],
         }
+    }
+
+    /// Their certificates, by which only the list of endings is checked.
+    pub(crate) fn retired_roots(&self) -> PathBuf {
+        self.authority().join("retired-roots.pem")
     }
 
     pub fn dir(&self) -> &Path {

@@ -187,7 +187,13 @@ impl Authority {
     pub fn note_retirement(&self, retirement: &Statements) -> Result<(), Error> {
         let trusted = files::read(&self.paths().root_certificates())?;
         let trusted = Vec::from_iter(trusted.split_inclusive(PEM_END));
-        let kept = trusted[trusted.len().saturating_sub(2)..].concat();
+        let (retired, kept) = trusted.split_at(trusted.len().saturating_sub(2));
+        let (file, kept) = (self.paths().retired_roots(), kept.concat());
+        if !retired.is_empty() {
+            let earlier = file.exists().then(|| files::read(&file)).transpose()?;
+            let all = earlier.unwrap_or_default().to_string() + &retired.concat();
+            files::write_public(&file, &all)?;
+        }
         files::write_public(&self.paths().root_certificates(), &kept)?;
         for folder in self.paths().credentials_folders() {
             files::write_public(&folder.join(ROOT_FILE), &kept)?;

@@ -1,38 +1,54 @@
 //! Writes the operator's list of endings, and hands it back to the shards that an unsafe recovery takes back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
-use api::{Client, Ending, ListedEndings, Progress};
+use api::{Client, Ending, ListedEndings, Progress, PublicDirectory, endings::Entry};
+use authority::EndingList;
 use directory::{GroupVersion, Layout, LogId, Phase};
 use wire::{SessionId, ShardId};
 
-use crate::group::Group;
+use crate::{group::Group, text};
 
-/// Adds what the group has ended of `sessions`. With an archive, its backups are enough.
-pub fn note(group: &mut Group, sessions: &BTreeSet<SessionId>) -> anyhow::Result<()> {
-    let Some(list) = group.endings.clone().filter(|_| !sessions.is_empty()) else {
-        return Ok(());
+/// Adds what the group has ended of `sessions`, and returns the file if it has. With an archive, its backups are enough.
+pub fn note(group: &mut Group, sessions: &BTreeSet<SessionId>) -> anyhow::Result<Option<PathBuf>> {
+    let Some((list, signer)) = group.endings.clone().filter(|_| !sessions.is_empty()) else {
+        return Ok(None);
     };
     let seen = group.ask(Client::directory)?;
     if seen.group_version < GroupVersion::V4 {
-        return Ok(());
+        return Ok(None);
     }
     let endings = sessions
         .iter()
         .map(|&it| group.ask(|server| server.ending_of(it)));
-    let added = (endings.collect::<Result<Vec<_>, _>>()).and_then(|it| Ok(list.add(&it)?));
+    let added = (endings.collect::<Result<Vec<_>, _>>())
+        .and_then(|it| Ok(list.add(&Entry::sign_all(&it, &signer)?)?));
+    // One that is only blocked, for a site that is yet to be added, has no shard to ask.
+    let lacks_a_store = |&it: &SessionId| {
+        seen.archive.is_none() || seen.layout.shard_of(it).is_some() && !has_a_store(&seen, it)
+    };
     match added {
-        Err(error) if seen.archive.is_none() => anyhow::bail!(
-            "{error:#}. The group has no archive, so an unsafe recovery would need that list. Give another file as \
+        Err(error) if sessions.iter().any(lacks_a_store) => anyhow::bail!(
+            "{error:#}. No archive has it, so an unsafe recovery would need that list. Give another file as \
              --endings, or /dev/null to do without"
         ),
-        Err(error) => eprintln!(
-            "note: {} does not have this change: {error:#}",
-            list.file.display()
-        ),
-        Ok(()) => {}
+        Err(error) => {
+            let file = list.file.display();
+            eprintln!("note: {file} does not have this change: {error:#}");
+            Ok(None)
+        }
+        Ok(()) => Ok(Some(list.file)),
     }
-    Ok(())
+}
+
+/// Whether its shard makes backups. A region may have no store, though others do.
+pub fn has_a_store(seen: &PublicDirectory, session: SessionId) -> bool {
+    let root = seen.layout.shards.get(&session.prefix().root());
+    let region = root.map(|it| seen.layout.region_of(it.placement.home));
+    (seen.archive.as_ref().zip(region)).is_some_and(|(it, region)| it.url_in(region).is_some())
 }
 
 /// Those of the logs `at_stake` that could lack any of `endings`.
@@ -56,6 +72,43 @@ pub fn shards_concerned(
         .collect()
 }
 
+/// Fails, and names them, if the group lacks any of those that no shard takes: those from before its `recovery`th unsafe
+/// recovery, whose numbers have been given out again, and those of a shard that is given up.
+pub fn check_the_rest(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Result<()> {
+    let (layout, mut steps) = (group.ask(Client::directory)?.layout, BTreeSet::new());
+    for listed in endings {
+        let (key, session) = (&listed.key, listed.key.session);
+        let Some(shard) = layout.shard_of(session) else {
+            continue;
+        };
+        let is_given_up = layout.has_given_up(LogId::Shard(shard));
+        if listed.recovery >= recovery && !is_given_up {
+            continue;
+        }
+        let now = group.ask(|server| server.ending_of(session))?;
+        let name = (key.name.as_ref()).map_or_else(|| session.to_string(), |it| it.to_string());
+        let is_served = !is_given_up && !now.key.revoked;
+        let has_that_key =
+            (now.key.key_serial, now.key.public_key) == (key.key_serial, key.public_key);
+        if is_served && now.key.key_serial < key.key_serial {
+            steps.insert(format!("`enroll {name} --replace`"));
+        } else if is_served && key.revoked && has_that_key {
+            steps.insert(format!("`revoke {name}`"));
+        }
+        let asked_at = |it: &Ending| it.erased.map(|it| it.erasure.first_asked_at());
+        if asked_at(&now) < asked_at(listed) {
+            steps.insert(format!("`erase {name}`"));
+        }
+    }
+    anyhow::ensure!(
+        steps.is_empty(),
+        "the recovery is done, but some endings in the list are NOT in force, since an earlier recovery lacked them or \
+         their shard is given up. Repeat {}, which will also end what has come since",
+        text::list(&steps)
+    );
+    Ok(())
+}
+
 /// What each waiting shard has yet to be given.
 pub struct Delivery {
     recovery: u8,
@@ -63,7 +116,8 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(endings: &[Ending], layout: &Layout) -> Self {
+    /// `endings` are those in `list`. A shard waits only because a list had one for it, so one that has none is another list.
+    pub fn new(list: &EndingList, endings: &[Ending], layout: &Layout) -> anyhow::Result<Self> {
         let waiting = layout
             .shards
             .iter()
@@ -74,10 +128,18 @@ impl Delivery {
                 .filter(|it| shard.bucket.contains(it.key.session));
             (*id, own.cloned().collect())
         };
-        Self {
-            recovery: layout.unsafe_recoveries.count,
-            left: waiting.map(its_own).collect(),
-        }
+        let left: BTreeMap<_, Vec<_>> = waiting.map(its_own).collect();
+        let missed = left.iter().filter(|it| it.1.is_empty() && !list.is_named);
+        let missed = Vec::from_iter(missed.map(|it| LogId::Shard(*it.0)));
+        anyhow::ensure!(
+            missed.is_empty(),
+            "an earlier `unsafe-recover` had a list with endings for {}, and {} has none. Nothing was changed. Give that \
+             list as --endings, or /dev/null if it is lost",
+            text::logs(&missed),
+            list.file.display()
+        );
+        let recovery = layout.unsafe_recoveries.count;
+        Ok(Self { recovery, left })
     }
 
     pub fn is_done(&self) -> bool {

@@ -30,9 +30,13 @@ impl Shard {
         rpc: &mut Rpc,
     ) {
         let reply = |is_done| Reply::Answer(Ok(Answer::OfShard(ShardAnswer::Repeated(is_done))));
-        let ledger = &self.state.ledger;
-        if ledger.unsafe_recoveries() != recovery || !ledger.owes_endings() {
-            let is_done = ledger.unsafe_recoveries() >= recovery && !ledger.owes_endings();
+        let (ledger, layout) = (&self.state.ledger, cx.layout());
+        // A shard that an earlier recovery has named may have lost nothing in this one, and then never counts it.
+        let is_spared =
+            layout.unsafe_recoveries.count >= recovery && layout.lost_holders(self.log()).is_none();
+        let is_ready = is_spared || ledger.unsafe_recoveries() >= recovery;
+        if !is_ready || ledger.unsafe_recoveries() > recovery || !ledger.owes_endings() {
+            let is_done = is_ready && !ledger.owes_endings();
             return rpc.reply(self.log(), requester, id, reply(is_done));
         }
         // The backup comes first, or a purge of our copies could overtake the segments that it has archived.

@@ -1,17 +1,18 @@
 //! `confirm`: would what was done to this vehicle survive a return to snapshots?
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use authority::{Name, Paths};
 
 use crate::{
+    endings,
     group::Target,
     unconfirmed::{REPEAT, Unconfirmed},
 };
 
-/// Wait until the archive has a vehicle's revocation, erasure or new key
+/// Wait until the archive and the list of endings have a vehicle's revocation, erasure or new key
 ///
 /// `revoke`, `erase` and `enroll --replace` do this themselves. If one of them says that its change is in force but not
-/// yet safe, this finishes the wait. It changes nothing.
+/// yet safe, this finishes the wait. It changes nothing in the group.
 #[derive(clap::Args)]
 pub struct Confirm {
     /// The name that it was enrolled under, or its session id
@@ -25,14 +26,21 @@ impl Confirm {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
         let session = group.find_session(paths, name)?;
         let seen = group.latest_directory()?;
-        let root = seen.layout.shards.get(&session.prefix().root());
-        let region = root.map(|it| seen.layout.region_of(it.placement.home));
-        ensure!(
-            (seen.archive.as_ref().zip(region))
-                .is_some_and(|(it, region)| it.url_in(region).is_some()),
-            "no store has backups of the shard of {name}, so a return to snapshots would undo any change to it; \
-             `wrenfield archive set` names one"
-        );
+        if !endings::has_a_store(&seen, session) {
+            let list = endings::note(&mut group, &[session].into())?;
+            let list = list.filter(|it| it.is_file()).with_context(|| {
+                format!(
+                    "no store has backups of the shard of {name}, and no list of endings is kept, so a return to \
+                     snapshots would undo any change to it; `wrenfield archive set` names a store"
+                )
+            })?;
+            crate::unfinished_replacement::forget(paths, name);
+            let list = list.display();
+            println!(
+                "{list} has every revocation, erasure and new key of {name}, which no archive does"
+            );
+            return Ok(());
+        }
         ensure!(
             !seen.signed.is_still_a_copy(),
             "this group is a rehearsal, or half restored, so it writes nothing to its store"

@@ -74,10 +74,15 @@ impl UnsafeRecovery {
         if self.repeat_endings {
             let mut group = self.target.connect(paths)?;
             let seen = group.latest_directory()?;
-            let mut delivery = Delivery::new(&paths.endings().of_group(seen.group)?, &seen.layout);
+            let listed = paths.endings().of_group(seen.group)?;
+            let mut delivery = Delivery::new(&paths.endings(), &listed, &seen.layout)?;
             group.finish(|server| delivery.advance(server))?;
             println!("no shard is waiting for the list of endings");
-            return Ok(());
+            return endings::check_the_rest(
+                &mut group,
+                &listed,
+                seen.layout.unsafe_recoveries.count,
+            );
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
@@ -164,7 +169,7 @@ impl UnsafeRecovery {
             let concerned = endings::shards_concerned(&listed, at_stake, &layout);
             layout.unsafe_recoveries.awaiting_endings.extend(concerned);
         }
-        let mut delivery = Delivery::new(&listed, &layout);
+        let mut delivery = Delivery::new(&paths.endings(), &listed, &layout)?;
 
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
@@ -230,7 +235,12 @@ impl UnsafeRecovery {
             Ok(progress)
         })?;
         println!("every replica that they held has been rebuilt elsewhere");
-        list_lost_history(&mut group)
+        list_lost_history(&mut group)?;
+        endings::check_the_rest(
+            &mut group,
+            &listed,
+            directory.layout.unsafe_recoveries.count,
+        )
     }
 
     fn give_up_history(self, paths: &Paths) -> anyhow::Result<()> {

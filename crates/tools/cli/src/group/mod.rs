@@ -46,8 +46,9 @@ pub struct Group {
     directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
     /// Set if the credentials are a server's own, which may ask only for status.
     pub as_server: Option<ServerId>,
-    /// Where the endings that are ordered through it are noted. `None` unless the caller is an admin, and has a folder.
-    pub endings: Option<authority::EndingList>,
+    /// Where the endings that are ordered through it are noted, and the credentials directory that signs them. `None`
+    /// unless the caller is an admin, and has a folder.
+    pub endings: Option<(authority::EndingList, std::path::PathBuf)>,
 }
 
 /// Why nothing came of asking, when that may yet change.

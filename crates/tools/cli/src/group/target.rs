@@ -116,8 +116,8 @@ impl Target {
         let is_admin = matches!(group.credentials.identity(), api::Identity::Admin(_));
         Ok(Group {
             directory: self.only.is_none().then(Arc::default),
-            endings: Some(paths.endings())
-                .filter(|it| is_admin && (it.is_named || paths.dir().is_dir())),
+            endings: Some((paths.endings(), self.credentials(paths)))
+                .filter(|(list, _)| is_admin && (list.is_named || paths.dir().is_dir())),
             ..group
         })
     }

@@ -233,6 +233,11 @@ impl Remove {
         let removal = group.ask(remove);
         if removal.is_err() {
             self.suggest_recover(id);
+            if by_root.is_none() {
+                eprintln!(
+                    "while the control group has no leader, a removal needs the root key, which is not in this folder"
+                );
+            }
         }
         let _repair = removal?;
         let mut layout = group.ask(api::Client::directory)?.layout;

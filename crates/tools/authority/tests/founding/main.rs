@@ -1,5 +1,7 @@
 //! What the authority writes is what servers, routers and vehicles can use, and nobody else can read.
 
+mod endings;
+
 use std::{
     collections::BTreeSet, fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path, sync::Arc,
 };
