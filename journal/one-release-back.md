@@ -23,7 +23,7 @@ The changes were found by reading the whole difference from `c0e8f559`. Golden b
 
 These did not move, since 0.3.0 already understands them: a child's `AskForLostParts`, nonces from children, reserved prefixes, and the receipt's digest, which it passes over.
 
-A mailbox that forgot a letter on version 2, and then spent an id on version 3, cannot tell the two apart. It [doubts both](bug-3132-a-cancel-succeeded-after-two-upgrades.md), but only in a group that was founded before version 3.
+A mailbox that forgot a letter on version 2, and then spent an id on version 3, cannot tell the two apart. It answers a cancel as 0.3.0 did, which is [bug 3132](bug-3132-a-cancel-succeeded-after-two-upgrades.md).
 
 ## The migration
 

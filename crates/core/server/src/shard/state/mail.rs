@@ -267,22 +267,16 @@ impl Mailbox {
     }
 
     /// For an id that no letter has. It is true too if the mailbox can no longer tell.
-    pub fn may_have_offered(
-        &self,
-        id: CommandId,
-        date: WallTime,
-        founded_on: GroupVersion,
-    ) -> bool {
-        self.spent.may_have_arrived(id, date)
-            || founded_on < GroupVersion::V3 && date < self.unlisted_until()
+    pub fn may_have_offered(&self, id: CommandId, date: WallTime) -> bool {
+        self.spent.may_have_arrived(id, date) || date < self.unlisted_until()
     }
 
-    /// No letter that group version 2 forgot, and which so left no fate, expires later. Version 3 did not note which those
-    /// were, so all that it forgot count too.
+    /// The latest expiry among the letters that group version 2 forgot, which left no fate. Version 3 did not note it, and
+    /// its first id hid it.
     fn unlisted_until(&self) -> WallTime {
-        let has_forgotten_any = self.forgotten.0 > WallTime(0);
+        let is_untouched = self.spent.bytes() == 0;
         (self.spent.unlisted_until)
-            .or(has_forgotten_any.then_some(self.forgotten.1))
+            .or(is_untouched.then_some(self.forgotten.1))
             .unwrap_or_default()
     }
 
