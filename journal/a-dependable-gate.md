@@ -78,3 +78,13 @@ The machine's load was 35 to 90 on 32 cores. Each case was run once.
 | 91 other reproductions | In memory, each confined to its own cores and two shared ones | 0 |
 
 That finds what always fails. It says little about one failure in 21,000.
+
+## The check by someone else
+
+The diffs of the changed scripts, the rigs and `.ci/` were read. No test is less strict.
+
+- Each skip became a failure, and no limit was eased. Each sleep that went became a wait for the fact that it stood for.
+- `export_hides_a_lost_parent` now needs shard 0's own refusal, which is stricter.
+- The table's story keeps every assertion. Its read-only steps no longer have new objects arriving, and the steps with keepers and the purge still do.
+- The three lanes of reproductions list all 839 cases, each once. The simulated tests are split by module, and the one test of processes that needs an old release has a lane of its own.
+- `second_upgrade` begins on 0.1.0, where it began on 0.2.0. A group from 0.2.0 is still rolled in `finalising_ends_the_way_back.py 0.2.0`, though with no faults.

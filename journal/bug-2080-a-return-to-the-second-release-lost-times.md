@@ -8,4 +8,4 @@ No record suits both releases: each wants its own bytes just before the report, 
 
 A vehicle that began on this release or on 0.1.0, and is then given 0.2.0, still loses those times. To favour 0.2.0 there would lose whole reports to 0.1.0.
 
-The test is `released/times_go_back.py --after-0.2.0`. Without that flag it is expected to fail.
+Its test went with that design. `released/outbox_goes_back.py` checks the refusal.

@@ -84,3 +84,28 @@ And a bootstrap names processes, so it has to follow the power cuts. One was the
 | `zones::a_migrated_group_moves_nothing_...` | It is founded on version 1, and migrated |
 | `witnesses::without_a_pledge_...`, `nor_is_one_that_the_log_has_marked` | The request for a pledge is lost, where it was not sent |
 | `scopes::the_previous_release_refuses_every_limited_certificate_and_new_role` | It expects the new refusal's words |
+
+## The check by someone else
+
+**Tests.** Two of the parts that went were about today's code, and are back.
+
+- `history::many_sessions_that_report_make_a_shard_flush_less_often`. The unit test holds only the sum, and not that a leader logs it and flushes by it. On seven seeds 100 sessions made 33% to 42% of the flushes that 20 did, and with the rule taken out 79%.
+- The witness's run with no pledge, whose request is now lost. It shows that the stale log would be elected, so that the other run proves something.
+
+Bug 455's story is back as [a case with real disks](tests-without-old-servers.md#the-check-by-someone-else). The idle second before a finalisation now has version 3's three budgets, of which the last is higher than version 1's.
+The simulation migrates only empty groups. `released/migration.py` migrates a full one while a van reports, one server is lost and another is killed. No random faults meet a migration of full disks.
+
+**Version 3.** The whole difference from `c0e8f559` was read again after the later fixes, for what a server on version 3 sends, stores or applies. Nothing was found. These looked likeliest:
+
+| Change | Why version 3 is the same |
+|---|---|
+| `Step::Overtake` ends a held letter | Either release drafts it there only for a letter that has just been queued |
+| `Forgetting::stand_for` | It is given only lower numbers, unless one has a `first` already |
+| Stops make room in another order | None is unmarked |
+| `Tenure` | `Chosen` has the bits of the old mark, and no other is seated |
+| `PartOutcome::Doubtful` in `new_reports`, which has no gate | It needs an issued number or a shared position, and both are gated |
+| `Asked::dated` | It is set only on version 4, and taken off a repeat and a voucher |
+| `Health::NotFinalised` | An idle server sends no health to a peer |
+
+**The status of a finalised group.** Release 0.3.0 cannot read its `group_version`, so its `status` and `vehicle` fail, and so does each operator's command that asks for one.
+To give 3 there would be code only for old programs. It would also let an old `recover` or `unsafe-recover` plan from a directory that it reads only in part. So the changelog gives the step, and `released/previous_readers_go_on.py` holds it.

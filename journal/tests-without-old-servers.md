@@ -64,3 +64,25 @@ All are in `histories/`. Where the script has today's code act between two resto
 `released/archive_opens` now lists the table's files with a Delta reader. Its own listing took a second `add` of a file for a removal.
 
 Cases in which an old release alone stores what today's `restore` reads are as they were, and so are those with old vehicles.
+
+## The check by someone else
+
+The diffs of the tests were read, and not the tables above. These assertions about today's code had been lost, and are back.
+
+| Lost | Now |
+|---|---|
+| That a query is not refused after a second restore. Five scripts had gained `--skip-lost` | None needed it for a query, so it is gone |
+| That the feed skips nothing after `purge_between_two_cold_copies` | It needs the flag for the restore's own span. It must give exactly the kept reports, and skip nothing earlier but the erased van's. Those are called lost since the deleted backups alone knew of the erasure |
+| That an erasure takes none of 30 later reports, with today's code in the last step | `erasure_between_restores too-high written`: today's restore must write all 30 to its file |
+| That the later copy's erased reports do not come back, in `too-low` and `second_restore_undoes_erasure`. Today's restore follows the store's history, so their queries could not fail | Its left-behind file must have none of them |
+| That an erasure which today's servers make for a lost site is repeated in a store that they then move to | `restore_drops_a_lost_sites_erasures moved` |
+| The 409 for an erasure with no date that would leave a result. It went with 0.2.0's command, though any caller of the API can get it | `mailboxes/second_erasure_takes_a_result` |
+| Bug 455, from a child that has no spans to the refused query | `released/lost_span_outlives_old_splits`, on disks that 0.1.0 recovered and split. A first version passed with the rule taken out, since its van had reported again. It fails with a parked one |
+| That a running follower survives new records. Its wait had become one for a status | It must give a report that comes after them |
+| That a new feature of tickets waits for the finalisation | A spot check of P233, from version 3 |
+
+Deleting the backups is right in the two cases that do it, since their subject is the objects that a copy lists.
+That today's servers act between two restores in place cannot be tested any more, and cannot happen.
+`Rollback::Shut`, and the question that cures ask for it, lost their test. Only a server of 0.1.0 gives that sign, so they can be deleted.
+
+Verdict: with these, no assertion about code that can still run is known to be lost.

@@ -14,7 +14,7 @@ from pyarrow import parquet
 
 import https
 import wire
-from group import noise
+from group import BINARY, noise
 from kit import WAIT_S, Probe, archived, ask, eventually, heal, saved, shard, with_a_van
 from library import Attacker
 from previous_release import previous
@@ -34,6 +34,17 @@ def is_dropped(probe, frames):
 def packed(*lengths):
     plain = b"".join(wire.frames_of([b"x" * length for length in lengths], None))
     return wire.PACKED + lz4.block.compress(plain, store_size=False)
+
+
+def sure_pointers_wait_for_the_upgrade():
+    """P233"""
+    group = with_a_van(binary=previous(release="0.3.0"))
+    group.install(BINARY)
+    heal(group)
+    probe, earlier = Probe(group).connect(), wire.PACKING | wire.AGES
+    assert probe.grant.features == earlier and probe.saves()
+    group.must("upgrade", "--finalise")
+    eventually("the feature", lambda: probe.connect().grant.features == earlier | wire.SURE_POINTERS)
 
 
 def new_forms_come_with_the_migration_and_the_old_release_refuses_new_roles():

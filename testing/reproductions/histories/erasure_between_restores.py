@@ -4,7 +4,8 @@ With `too-low`, the group goes back from 50 reports to 10, the van is erased, an
 has 50. All of those must be erased.
 
 With `too-high`, the van is erased at 50, the group goes back to 10, and the van saves 30 more. The group goes to a
-copy that has the 50, and then to one that has the 30. None of the 30 may be erased.
+copy that has the 50, and then to one that has the 30. None of the 30 may be erased. With `written`, the last restore is
+today's. That keeps to the history which the store had last, so it must write the 30 to a file.
 
 With `split`, the shard splits between the first two copies."""
 
@@ -14,9 +15,10 @@ import sys
 from erasure_rig import await_backups, lake_of, query, restored, secrets, send, take_cold_copy, told, until
 from group import verdict
 from history_rig import enroll, new_group
+from left_behind import payloads_named_by
 from previous_release import restores_in_place
 
-restores_in_place(times=3 if "too-high" in sys.argv else 1)
+restores_in_place(times=2 if "written" in sys.argv else 3 if "too-high" in sys.argv else 1)
 
 group = new_group()
 enroll(group, "van")
@@ -41,9 +43,13 @@ if "too-high" in sys.argv:
     restored(group, "10")
     expected = send(group, "van", secrets(30))
     take_cold_copy(group, "30")
-restored(group, "50")
+done = restored(group, "50")
 if "too-high" in sys.argv:
     await_backups(lake)
-    restored(group, "30")
-answer = query(group, "van", "--skip-lost")
-verdict(answer != expected, f"a query should give {len(expected)} reports, and gives {told(answer)}")
+    done = restored(group, "30")
+group.await_health()
+answer, written = query(group, "van"), payloads_named_by(done, group.dir)
+verdict(
+    (answer, written) != (([], expected) if "written" in sys.argv else (expected, [])),
+    f"{len(expected)} reports should be left. A query gives {told(answer)}, and a file has {told(written)}",
+)

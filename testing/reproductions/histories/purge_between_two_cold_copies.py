@@ -6,6 +6,7 @@ compacted: likewise, but the earlier copy compacts them with newer ones, and arc
 emptied: the purge takes every report of an object that only the later copy lists."""
 
 import glob
+import json
 import subprocess as sp
 import sys
 import time
@@ -22,7 +23,7 @@ mode = sys.argv[1]
 group = Fleet([1] * 5).found().with_archive("1day")
 part = enroll(group, "van")
 other = next(name for name in (f"other{n}" for n in range(99)) if enroll(group, name) == part)
-servers = range(1, 6)
+van, servers = json.loads(group.must("vehicle", "van", "--json"))["session"], range(1, 6)
 
 
 def copy(name):
@@ -50,6 +51,7 @@ if mode == "emptied":
 copy("earlier")
 if mode == "emptied":
     erased += send(group, "van", secrets(5))
+sent_by = time.strftime("%FT%T", time.gmtime())
 group.with_archive().await_archived()
 copy("later")
 
@@ -63,16 +65,21 @@ if left := files_with(erased, group.lake):
     verdict(True, f"the purge left erased reports in {left}")
 restore_without_backups(group, glob.glob(f"{group.root}/later*"))
 
-is_whole = until(
-    lambda: query(group, other, "--skip-lost") == kept and group.run("feed", "--skip-lost").returncode == 0,
-    60,
-)
-answer, feed = query(group, other, "--skip-lost"), group.run("feed", "--skip-lost")
-if not is_whole:
+read_feed = lambda: group.run("feed", "--skip-lost")
+until(lambda: query(group, other) == kept and read_feed().returncode == 0, 60)
+answer, feed = query(group, other), read_feed()
+# The backups alone knew of the erasure, so the van's reports may be called lost. So may all that came after the copy.
+skipped = [
+    it
+    for it in feed.stderr.splitlines()
+    if it.startswith("shard 0: skipping")
+    and f"sessions {van} to {van} " not in it
+    and it.partition(" received from ")[2] < sent_by
+]
+if answer != kept or feed.returncode or len(feed.stdout.splitlines()) != len(kept) or skipped:
     group.show("after the second restore")
     verdict(
-        True,
-        f"of {len(kept)} that nobody erased, a query gives: {told(answer)}; the feed: {feed.stderr[:200]}",
+        True, f"of {len(kept)} that nobody erased, a query gives: {told(answer)}; the feed: {feed.stderr}"
     )
 group.must("erase", "van", "--now", "--yes")
 left = files_with(erased, group.lake)

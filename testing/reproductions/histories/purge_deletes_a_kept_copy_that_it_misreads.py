@@ -57,8 +57,5 @@ until(lambda: erase(5) or "which no shard lists" in str(group.status()), 120, "t
 garble_or_mend()
 until(lambda: erase(30), 120, "the purge to end, now that they can be read")
 restore_without_backups(group, glob.glob(f"{group.root}/later*"))
-is_whole = until(lambda: query(group, other, "--skip-lost") == kept, 60)
-verdict(
-    not is_whole,
-    f"of {len(kept)} reports that nobody erased, a query gives {told(query(group, other, '--skip-lost'))}",
-)
+is_whole = until(lambda: query(group, other) == kept, 60)
+verdict(not is_whole, f"of {len(kept)} reports that nobody erased, a query gives {told(query(group, other))}")

@@ -4,6 +4,7 @@ second store's backups, and the reports must leave the first, as do those of a v
 
 again: the group stays with one store. It goes back to the copy, the van is erased, and it goes back once more. It then
 moves to a store that still has the reports.
+moved: likewise, but it goes back only once, so that today's servers make the erasure.
 added: the site is then added again.
 control: the van's home is an older site too."""
 
@@ -54,11 +55,12 @@ def move():
 
 until(lambda: count(sent + older) == 20, 120, "the reports to be archived")
 group.await_backups()
-if "again" in sys.argv:
+if "again" in sys.argv or "moved" in sys.argv:
     go_back()
     copy_live_store(first, second)
     erase()
-    go_back()
+    if "again" in sys.argv:
+        go_back()
     move()
 else:
     move()

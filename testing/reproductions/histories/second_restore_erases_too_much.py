@@ -35,7 +35,7 @@ time.sleep(3)
 take_cold_copy(group, "second")
 restored(group, "second")
 time.sleep(20)
-answer = query(group, "van", "--skip-lost")
+answer = query(group, "van")
 print(
     "query:",
     told(answer),

@@ -14,6 +14,7 @@ from erasure_rig import (
 )
 from group import is_refused, verdict
 from history_rig import enroll, new_group
+from left_behind import payloads_named_by
 from previous_release import restores_in_place
 
 restores_in_place()
@@ -33,7 +34,7 @@ await_backups(lake)
 group.must("rekey", "--fresh")
 await_backups(lake)
 # The last backups of the first history, which alone have the whole erasure, are from before the rekey.
-if is_refused(return_to_cold_copy(group, "second"), "give --trust-earlier-backups"):
-    return_to_cold_copy(group, "second", "--trust-earlier-backups").check_returncode()
-answer = query(group, "van", "--skip-lost")
-verdict(answer != [], f"a query of the erased van gives {told(answer)}")
+if is_refused(done := return_to_cold_copy(group, "second"), "give --trust-earlier-backups"):
+    (done := return_to_cold_copy(group, "second", "--trust-earlier-backups")).check_returncode()
+answer, written = query(group, "van"), payloads_named_by(done, group.dir)
+verdict(answer or written, f"a query of the erased van gives {told(answer)}, and a file has {told(written)}")

@@ -153,6 +153,7 @@ def restored(group, name="copy"):
     done = return_to_cold_copy(group, name)
     if done.returncode:
         sys.exit(f"set-up failed: restore --in-place: {done.stderr}")
+    return done
 
 
 def advice(group):

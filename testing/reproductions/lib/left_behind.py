@@ -12,6 +12,11 @@ def rows_named_by(done: CompletedProcess[str], moved_to: str | None = None) -> l
     return parquet.read_table(f"{moved_to or named[1]}/{named[2]}").to_pylist() if named else []
 
 
+def payloads_named_by(done: CompletedProcess[str], moved_to: str | None = None) -> list[object]:
+    """As bytes, in the file's order."""
+    return [it["payload"] for it in rows_named_by(done, moved_to)]
+
+
 def reports_named_by(done: CompletedProcess[str], moved_to: str | None = None) -> list[tuple[str, str]]:
     """The vehicle and the text of each row, sorted."""
     rows = rows_named_by(done, moved_to)

@@ -1,10 +1,13 @@
 """The previous release's readers go on working against an upgraded group, even once it has a credential of each role and a
-zone. A record that they cannot parse in `/v1/directory` would stop them all, for good."""
+zone. A record that they cannot parse in `/v1/directory` would stop them all, for good.
+
+Its commands that ask for a status work until the upgrade is finalised, and then say why they do not."""
 
 import subprocess as sp
 import sys
+from pathlib import Path
 
-from group import BINARY, verdict
+from group import BINARY, is_refused, need, verdict, wait_for
 from machines import Machines
 from previous_release import previous
 
@@ -18,27 +21,37 @@ for server in range(1, 6):
     g.do("safe-to", "stop", server, "--wait", most=0)
     g.restart(server, BINARY)
 g.do("status", "--wait", most=0)
-g.do("upgrade", "--finalise")
 
 reader = "--credentials", f"{g.dir}/reader", "--api", g.addresses(1)[2]
+read = lambda *call: g.say(*call, *reader, binary=old, dir=f"{g.root}/none", most=200)
+STATUSES = ("status", "--wait"), ("vehicle", "van")
 
 
 def failures(round):
-    calls = [("feed",), ("export", f"{g.root}/{round}.parquet"), ("vehicles",)]
-    return [
-        it[0] for it in calls if g.say(*it, *reader, binary=old, dir=f"{g.root}/none", most=200).returncode
-    ]
+    calls = [("feed",), ("export", f"{g.root}/{round}.parquet"), ("vehicles",), ("query", "van")]
+    return [it[0] for it in calls if read(*it).returncode]
 
+
+if failed := [it[0] for it in STATUSES if read(*it).returncode]:
+    verdict(True, f"before the upgrade is finalised, 0.3.0's {failed} fail")
+g.do("upgrade", "--finalise")
+for call in ("status",), ("vehicle", "van"):
+    if not is_refused(read(*call), "does not know group version 4"):
+        verdict(True, f"0.3.0's `{call[0]}` works, so the changelog asks for too much")
 
 if failures("before"):
     sys.exit("set-up failed: the old readers fail already")
-follower = sp.Popen([old, "--dir", f"{g.root}/none", "feed", "--follow", *reader], stdout=sp.DEVNULL)
+fed = Path(g.root, "fed")
+follower = sp.Popen([old, "--dir", f"{g.root}/none", "feed", "--follow", *reader], stdout=fed.open("w"))
+has_given = lambda count: len(fed.read_text().splitlines()) >= count or follower.poll() is not None
 try:
+    wait_for("the follower's first report", lambda: has_given(1))
     g.do("placement", "--zone", "west=s1", most=0)
     for role in "reader", "enroller", "sender", "gateway", "workshop":
         g.do("credential", "issue", role, f"some-{role}", most=0)
     g.do("credential", "revoke", "some-sender")
-    g.do("status", "--wait", most=0)
+    need(g.send("van", ["later"], via=1), "an ack")
+    wait_for("the follower's second report", lambda: has_given(2))
     failed = failures("after") + ["the running follower"] * (follower.poll() is not None)
 finally:
     follower.kill()

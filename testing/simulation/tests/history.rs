@@ -350,6 +350,34 @@ fn silent_sessions_do_not_make_a_shard_flush_less_often() {
     );
 }
 
+/// Both runs send the same reports, whose lengths go round every 37. Even at one size of flush, the second would make
+/// about a fifth fewer.
+#[test]
+fn many_sessions_that_report_make_a_shard_flush_less_often() {
+    let flushes = |reporting| {
+        let shape = Shape {
+            flush_bytes: 8 << 10,
+            ..Shape::calm(5, 1, 600)
+        };
+        let mut world = World::new(1, shape);
+        world.run_until_whole(seconds(10));
+        let is_ours = |it: &usize| world.session_of(*it).prefix() == world.session_of(0).prefix();
+        let vehicles = Vec::from_iter((0..600).filter(is_ours).take(reporting));
+        assert_eq!(vehicles.len(), reporting);
+        for step in vehicles.chunks(20).cycle().take(5 * 37) {
+            step.iter().for_each(|&it| world.push_reports(it, 1));
+            world.run_until_acked(seconds(20));
+        }
+        world.audit();
+        world.flushes_of(0)
+    };
+    let [few, many] = [20, 100].map(flushes);
+    assert!(
+        (few / 4..=few / 2).contains(&many),
+        "{few} flushes, against {many}"
+    );
+}
+
 /// It deletes them as soon as it hears of the move, and tells nobody.
 #[test]
 fn the_pieces_of_a_former_holder_that_returns_count_for_nothing() {

@@ -43,7 +43,7 @@ fn after_a_blackout_four_commit_with_the_word_of_the_fifth_and_not_without() {
 fn without_a_pledge_a_recovered_voter_is_no_witness() {
     let mut bench = Bench::founded();
     reboot(&mut bench, &[2, 3]);
-    expect_no_commit(bench);
+    expect_no_commit(&mut bench);
 }
 
 /// It would be recovered by a part of the log that ends before the entry.
@@ -55,13 +55,13 @@ fn nor_is_one_that_the_log_has_marked() {
     bench.work(1, &ALL);
     assert!(!bench.status(5).recovered);
     reboot(&mut bench, &[2, 3]);
-    expect_no_commit(bench);
+    expect_no_commit(&mut bench);
 }
 
 /// The witness answers every heartbeat, but no request for a pledge reaches it.
-fn expect_no_commit(mut bench: Bench) {
+fn expect_no_commit(bench: &mut Bench) {
     bench.propose(1, "early");
-    (0..3).for_each(|_| lead_and_send(&mut bench, &[2, 3, 4], Message::is_heartbeat));
+    (0..3).for_each(|_| lead_and_send(bench, &[2, 3, 4], Message::is_heartbeat));
     assert!(bench.leads(1));
     assert!(bench.server(1).applied.is_empty());
 }
@@ -102,20 +102,25 @@ fn elects_a_stale_log(bench: &mut Bench, frozen: [Server; 2]) -> bool {
 /// and the frozen machines' logs accept it.
 #[test]
 fn a_witness_whose_process_has_restarted_three_times_loses_no_entry() {
-    let mut bench = Bench::founded();
-    let frozen = move_2_and_3(&mut bench);
-    bench.resume(5, bench.machine(5));
-    let entries = bench.server(1).log.entries.len();
-    while bench.server(1).log.entries.len() == entries {
-        (0..4).for_each(|_| bench.round_trip(1, &[4, 5]));
-        bench.tick(1, 1);
-    }
-    bench.lose_mail();
-    (0..2).for_each(|_| bench.resume(5, bench.machine(5)));
+    for is_asked in [false, true] {
+        let mut bench = Bench::founded();
+        let frozen = move_2_and_3(&mut bench);
+        bench.resume(5, bench.machine(5));
+        let entries = bench.server(1).log.entries.len();
+        while bench.server(1).log.entries.len() == entries {
+            (0..4).for_each(|_| bench.round_trip(1, &[4, 5]));
+            bench.tick(1, 1);
+        }
+        bench.lose_mail();
+        (0..2).for_each(|_| bench.resume(5, bench.machine(5)));
 
-    let is_acknowledged = commits_beside_the_witness(&mut bench);
-    let is_elected = elects_a_stale_log(&mut bench, frozen);
-    assert_eq!((is_acknowledged, is_elected), (true, false));
+        match is_asked {
+            true => assert!(commits_beside_the_witness(&mut bench)),
+            false => expect_no_commit(&mut bench),
+        }
+        // So it is the pledge that stops the election.
+        assert_eq!(elects_a_stale_log(&mut bench, frozen), !is_asked);
+    }
 }
 
 fn pledged() -> (Bench, [Server; 2]) {
