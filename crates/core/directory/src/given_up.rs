@@ -210,12 +210,13 @@ impl Layout {
         let (log, shard) = (LogId::Shard(id), &self.shards[&id]);
         let (placement, before) = (&shard.placement, self.unsafe_recoveries.shards.get(&id));
         let lost = Vec::from_iter(placement.holders.intersection(&self.removed).copied());
-        let has_a_replica = |server: &ServerId| {
-            let mut states = replicas.get(server).into_iter().flatten();
-            states.any(|it| {
-                it.log == log && it.applied.index > 0 && it.candidacy != Candidacy::Behind
-            })
+        let has_a_replica_since = |generation, server: &ServerId| {
+            let states = replicas.get(server).into_iter().flatten();
+            let mut begun = states.filter(|it| it.log == log && it.applied.index > 0);
+            begun.any(|it| it.applied.generation >= generation && it.candidacy != Candidacy::Behind)
         };
+        // A stand-in may still have its replica of the log that was given up. Only a new heir's log can replace that.
+        let begins_at = self.new_log_of(id).map_or(0, |it| it.generation);
         if lost.len() < REPLICAS
             && !self.has_only_replicas_from_before_a_move(log, replicas)
             && !self.has_only_empty_disks(log, replicas)
@@ -223,13 +224,13 @@ impl Layout {
             || placement
                 .holders
                 .difference(&self.removed)
-                .any(has_a_replica)
+                .any(|it| has_a_replica_since(begins_at, it))
             || self.heir_of(id).is_some_and(|it| self.has_server(it))
         {
             return None;
         }
         let candidates = self.servers().filter(|(server, it)| {
-            self.may_hold(placement.home, it.site) && !has_a_replica(server)
+            self.may_hold(placement.home, it.site) && !has_a_replica_since(0, server)
         });
         let mut candidates = Vec::from_iter(candidates);
         candidates.sort_by_key(|(server, it)| {

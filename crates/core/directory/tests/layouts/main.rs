@@ -1,5 +1,6 @@
 //! Founding, planning and operators' changes, on groups of many shapes.
 
+mod heirs;
 mod late_plans;
 mod loads;
 mod recoveries;
