@@ -1,6 +1,6 @@
 # Bug 590: fresh reports wait in some floods
 
-Status: open only for a link that narrows in the midst of heavy reading. Four causes are fixed. Found by the storms. It costs time only.
+Status: open for a link that narrows in the midst of heavy reading, and for some bursts of reads on a narrow one. Four causes are fixed. Found by the storms. It costs time only.
 
 Two storms in five end with a flood of backlogs, on links that have three to seven times what they need. Fresh reports may wait 2 s more than twice their longest wait before it.
 Of the 160 such seeds from 40 to 439, two missed that: seed 206 by 2.66 s against 2.39, and seed 221 by 3.51 s against 2.69.
@@ -75,3 +75,5 @@ If a link narrows while pages are flowing fast, what they may send in one round 
 A sender cannot take those bytes back, and a limit that was always small enough would keep wide links idle. `known_issue_590_nor_if_they_narrow_in_the_midst_of_heavy_reading` shows it.
 
 In 2 runs of 32, one burst of reads made reports wait 1.7 s. We did not trace those. [Bug 1280](bug-1280-a-rare-burst-ejects-a-neighbour.md) shows that pages are not the only bursts.
+[Other seeds](scripted-simulations-on-other-seeds.md) showed it more often: on 7 of 19 with links that had long been narrow, and on 3 of 25 with links that had just narrowed. The waits were 1.1 to 2.1 s, whichever site led the shard.
+`known_issue_590_nor_do_they_ever_wait_on_links_that_have_long_been_narrow` shows it.

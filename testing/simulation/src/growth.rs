@@ -135,6 +135,21 @@ impl World {
         (shards.len(), revisions.sum())
     }
 
+    /// A group is whole between one move and the next too. `limit` is for each.
+    pub fn run_until_moves_are_over(&mut self, limit: Duration) {
+        let placements = |world: &Self| {
+            let shards = world.directory().layout.shards.values();
+            Vec::from_iter(shards.map(|it| it.placement.clone()))
+        };
+        let is_at_rest = |_| {
+            self.run_until_whole(limit);
+            let before = placements(self);
+            self.run_for(Duration::from_secs(20));
+            placements(self) == before
+        };
+        assert!((0..10).any(is_at_rest), "shards keep moving");
+    }
+
     /// The reports that each server's replicas apply in that time, weighted where it leads. It asks the
     /// servers, and not the directory or the planner.
     fn work_in(&mut self, span: Duration) -> BTreeMap<ServerId, u64> {

@@ -273,18 +273,18 @@ fn a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for
 #[test]
 fn a_parked_vehicle_is_read_from_a_long_archive_while_disks_are_low_and_two_servers_are_down() {
     const PARKED: usize = 0;
+    const BUSY: usize = 1;
     let shape = Shape {
         flush_bytes: 4 << 10,
         ..Shape::calm(5, 1, 30)
     };
-    let mut world = World::new(1, shape);
+    let mut world = World::arranged(1, shape, |_, roots| roots[BUSY] = roots[PARKED]);
     world.is_reading = false;
     world.run_until_whole(seconds(60));
     world.set_archive(Archive::new("first".into(), 1));
-    let busy = (1..30).find(|it| world.shard_of(*it) == world.shard_of(PARKED));
     world.push_reports(PARKED, 5);
     while world.objects_and_uploads().0 < 300 {
-        world.push_reports(busy.unwrap(), 40);
+        world.push_reports(BUSY, 40);
         world.run_for(seconds(1));
     }
     world.push_reports(PARKED, 5);

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use directory::ServerId;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -165,12 +166,15 @@ fn tickets_end_at_once_when_wall_clocks_show_that_group_time_missed_over_a_minut
 
 #[test]
 fn a_blackout_that_only_three_cut_off_servers_saw_costs_other_shards_no_key() {
-    let mut world = running(Shape::calm(5, 3, 1));
+    let is_cut_off = |id: &ServerId| [3, 6, 9].contains(&id.0);
+    let mut world = World::arranged(1, Shape::calm(5, 3, 1), |layout, roots| {
+        let is_apart = |it: &_| !layout.shards[it].placement.holders.iter().any(is_cut_off);
+        roots[0] = layout.roots().find(is_apart).unwrap();
+    });
+    world.run_until_whole(MINUTE);
+    report(&mut world, 1);
     let (voters, first_step) = (world.shard_servers(0), step(&world));
-    let (three, others): (Vec<_>, _) = world
-        .servers()
-        .into_iter()
-        .partition(|id| id.0 % 3 == 0 && id.0 <= 9);
+    let (three, others): (Vec<_>, _) = world.servers().into_iter().partition(is_cut_off);
     assert!(three.iter().all(|id| !voters.contains(id)));
 
     let (from, lasts) = (three.clone(), 15 * SECOND);

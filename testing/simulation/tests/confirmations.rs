@@ -116,12 +116,18 @@ fn a_confirmed_new_key_survives_a_return_to_snapshots() {
 
 #[test]
 fn a_revocation_in_a_child_waits_until_the_store_shows_that_its_parent_has_closed() {
-    let mut world = archiving(4);
-    let parent = world.shard_of(VAN);
-    world.inflict(Fault::Store(StoreFault::Down, TIMEOUT));
-    world.split(parent);
-    assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT / 2));
-    let leader = world.leader_of(LogId::Shard(parent)).unwrap();
+    // The planner places a child by the load, and this one must be led by another server than its parent.
+    let split = |seed| {
+        let mut world = archiving(seed);
+        let parent = world.shard_of(VAN);
+        world.inflict(Fault::Store(StoreFault::Down, TIMEOUT));
+        world.split(parent);
+        assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT / 2));
+        let leaders = [parent, world.shard_of(VAN)].map(|it| world.leader_of(LogId::Shard(it)));
+        let [leader, childs] = leaders.map(Option::unwrap);
+        (leader != childs).then_some((world, parent, leader))
+    };
+    let (mut world, parent, leader) = (4..100).find_map(split).unwrap();
     world.inflict(Fault::Store(StoreFault::Denies(leader), 3 * TIMEOUT));
     revoke(&mut world);
     world.run_for(2 * TIMEOUT);

@@ -118,10 +118,9 @@ fn a_report_that_was_forwarded_to_a_leader_as_it_failed_is_saved_with_no_retry_b
         }
         world.run_for(ms(1500));
 
+        // A report that reaches a leader twice may be acknowledged as a repeat.
         assert!(
-            others
-                .iter()
-                .all(|&vehicle| world.acceptances(vehicle) == 2),
+            others.iter().all(|&vehicle| world.acked(vehicle) == 2),
             "after {:?}",
             fail(leader)
         );

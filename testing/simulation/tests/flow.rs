@@ -87,10 +87,20 @@ fn backlog(seed: u64, bytes_per_s: u32, bring: impl Fn(&mut World, usize, u64)) 
 #[test]
 fn backlogs_fill_links_of_any_size_and_fresh_reports_do_not_wait() {
     for (seed, bytes_per_s) in [(3, 2_000_000), (2, 400_000), (1, 200_000)] {
-        let honestly =
-            |world: &mut World, index, reports| world.inflict(Fault::Backlog(index, reports));
         assert!(backlog(seed, bytes_per_s, honestly) <= FRESH_WAIT);
     }
+}
+
+#[test]
+#[should_panic(expected = "the links idled")]
+fn known_issue_3102_backlogs_always_fill_half_of_a_wide_link() {
+    for seed in 22_003..22_100 {
+        backlog(seed, 2_000_000, honestly);
+    }
+}
+
+fn honestly(world: &mut World, index: usize, reports: u64) {
+    world.inflict(Fault::Backlog(index, reports));
 }
 
 #[test]
@@ -230,6 +240,17 @@ fn fresh_reports_hardly_wait_for_large_reads_from_every_server_at_once() {
     narrow_every_site(&mut world, 250_000);
     read_one_at_a_time(&mut world);
     read_all_at_once(&mut world, 3);
+}
+
+#[test]
+#[should_panic(expected = "reports waited")]
+fn known_issue_590_nor_do_they_ever_wait_on_links_that_have_long_been_narrow() {
+    for seed in 55_013..55_113 {
+        let mut world = with_a_large_page_on(seed, 2);
+        narrow_every_site(&mut world, 125_000);
+        world.run_for(seconds(3));
+        read_all_at_once(&mut world, 3);
+    }
 }
 
 /// Bug 590. Every flow still has the credit of the wide link.

@@ -293,10 +293,13 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
         .into_iter()
         .flat_map(|id| world.disk_usage(id).replica_bytes.into_values());
     let largest_bytes = shards.max().unwrap();
-    for id in world.servers() {
-        leave_free(&mut world, id, 7 * RESERVE_BYTES + largest_bytes / 2);
+    // Twice, since a log may give some room back.
+    for _ in 0..2 {
+        for id in world.servers() {
+            leave_free(&mut world, id, 7 * RESERVE_BYTES + largest_bytes / 2);
+        }
+        run_for(&mut world, seconds(5));
     }
-    run_for(&mut world, seconds(5));
 
     // Of six in a row, the second holds every shard, and so the largest.
     world.inflict(Fault::Kill(ServerId(2)));
@@ -323,8 +326,14 @@ fn level_of(world: &World, id: ServerId) -> DiskLevel {
 
 /// Something else takes the last of its room, so that its shards go on without it.
 fn make_full(world: &mut World, id: ServerId) {
-    leave_free(world, id, 19 * RESERVE_BYTES / 10);
-    run_for(world, seconds(5));
+    // Its log may give some room back.
+    for _ in 0..3 {
+        leave_free(world, id, 19 * RESERVE_BYTES / 10);
+        run_for(world, seconds(5));
+        if level_of(world, id) == DiskLevel::Full {
+            break;
+        }
+    }
     assert_eq!(level_of(world, id), DiskLevel::Full);
 }
 
@@ -418,6 +427,15 @@ fn two_reboots_beside_a_full_disk_stop_no_shard() {
 #[test]
 fn nor_do_any_reboots_beside_two_full_disks() {
     (1..=4).for_each(|count| black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)], count));
+}
+
+/// About one seed in forty shows it, so this begins with one that did.
+#[test]
+#[should_panic(expected = "still holds")]
+fn known_issue_3100_nor_if_a_full_server_rewrites_its_log_as_it_catches_up() {
+    for seed in 33_001..33_400 {
+        black_out_beside_full_disks(seed, &[ServerId(4), ServerId(5)], 1);
+    }
 }
 
 fn black_out_beside_full_disks(seed: u64, full: &[ServerId], rebooted: u16) {

@@ -15,7 +15,20 @@ fn running(seed: u64, has_archive: bool) -> World {
         flush_bytes: 16 << 10,
         ..Shape::calm(5, 2, VEHICLES)
     };
-    let mut world = World::new(seed, shape);
+    let mut world = World::arranged(seed, shape, |layout, roots| {
+        // Tests lose all five servers of the first root, or of vehicle 0's. The control group must outlast that.
+        let spares_control =
+            |it: &ShardId| layout.shards[it].placement.holders != layout.control.holders;
+        if !spares_control(&roots[0]) {
+            roots[0] = layout.roots().find(spares_control).unwrap();
+        }
+        // The one needs a vehicle, and the other two.
+        for (nth, root) in [(1, ShardId(0)), (2, roots[0])] {
+            if !roots[3..].contains(&root) {
+                roots[nth] = root;
+            }
+        }
+    });
     world.run_until_whole(TIMEOUT);
     if has_archive {
         world.set_archive(Archive::new("lake".into(), 3));
@@ -26,22 +39,27 @@ fn running(seed: u64, has_archive: bool) -> World {
             (world.reports_in_archive() < VEHICLES).then(|| "some reports are not archived".into())
         });
         world.run_for(Duration::from_secs(10));
-        // A tenth of the store's requests take seconds.
-        world.run_until(TIMEOUT, |world| {
-            let (group, backups) = (world.directory().group, world.backups());
-            let mut unlisted = world.names_in_archive();
-            for (&shard, backup) in &backups {
-                let manifest = backup.manifest().unwrap();
-                unlisted.retain(|name| {
-                    manifest
-                        .objects()
-                        .all(|it| it.0.path(group, shard) != *name)
-                });
-            }
-            (unlisted.first()).map(|it| format!("no backup lists {it}"))
-        });
+        run_until_backups_list_the_archive(&mut world);
     }
     world
+}
+
+/// A tenth of the store's requests take seconds.
+fn run_until_backups_list_the_archive(world: &mut World) {
+    world.run_until(TIMEOUT, |world| {
+        let (group, backups) = (world.directory().group, world.backups());
+        let mut unlisted = world.names_in_archive();
+        unlisted.retain(|it| it.starts_with(&format!("group-{group:016x}/")));
+        for (&shard, backup) in &backups {
+            let manifest = backup.manifest().unwrap();
+            unlisted.retain(|name| {
+                manifest
+                    .objects()
+                    .all(|it| it.0.path(group, shard) != *name)
+            });
+        }
+        (unlisted.first()).map(|it| format!("no backup lists {it}"))
+    });
 }
 
 fn report(world: &mut World, vehicles: impl IntoIterator<Item = usize>) {
@@ -59,21 +77,6 @@ fn finish_commands(world: &mut World) {
 
 fn vehicles_of(world: &World, shard: ShardId) -> Vec<usize> {
     Vec::from_iter((0..VEHICLES).filter(|it| world.shard_of(*it) == shard))
-}
-
-/// A group is whole between one move and the next too.
-fn run_until_moves_are_over(world: &mut World) {
-    let placements = |world: &World| {
-        let shards = world.directory().layout.shards.values();
-        Vec::from_iter(shards.map(|it| it.placement.clone()))
-    };
-    let is_at_rest = |_| {
-        world.run_until_whole(TIMEOUT);
-        let before = placements(world);
-        world.run_for(Duration::from_secs(20));
-        placements(world) == before
-    };
-    assert!((0..10).any(is_at_rest), "shards keep moving");
 }
 
 /// Ends all five, and returns them.
@@ -175,18 +178,20 @@ fn with_no_backup_it_lets_no_vehicle_in_and_never_says_that_one_had_no_reports()
 /// The parent's backup is from before it closed.
 #[test]
 fn a_child_that_had_opened_goes_on_and_the_feed_leads_to_all_its_reports() {
-    let mut world = running(3, true);
-    let parent = world.shard_of(0);
-    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
-    report(&mut world, [0]);
-    world.split(parent);
-    finish_commands(&mut world);
-    report(&mut world, [0]);
-    let layout = &world.directory().layout;
-    let holders = |id: ShardId| &layout.shards[&id].placement.holders;
-    let child = world.shard_of(0);
-    let shared = Vec::from_iter(holders(parent) & holders(child));
-    assert!(shared.len() < 5, "the child has the same servers");
+    // The planner places a child by the load, and this one must have a server that its parent lacks.
+    let split = |seed| {
+        let mut world = running(seed, true);
+        let parent = world.shard_of(0);
+        world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
+        report(&mut world, [0]);
+        world.split(parent);
+        finish_commands(&mut world);
+        report(&mut world, [0]);
+        let child = world.shard_of(0);
+        let [ours, its] = [parent, child].map(|it| world.holders(LogId::Shard(it)));
+        (ours != its).then_some((world, parent, child))
+    };
+    let (mut world, parent, child) = (3..100).find_map(split).unwrap();
 
     give_up(&mut world, parent);
 
@@ -205,6 +210,7 @@ fn a_child_that_had_opened_goes_on_and_the_feed_leads_to_all_its_reports() {
 #[test]
 fn a_child_with_only_empty_disks_left_is_given_up_though_they_have_its_parent_again() {
     // The parent must be able to repair the empty disks, so it may share no other server with the child.
+    // The child's leader must be lost, or it would refill the first empty disk.
     let split = |seed| {
         let mut world = running(seed, true);
         let parent = world.shard_of(0);
@@ -212,10 +218,14 @@ fn a_child_with_only_empty_disks_left_is_given_up_though_they_have_its_parent_ag
         finish_commands(&mut world);
         let layout = &world.directory().layout;
         let holders = |id: ShardId| &layout.shards[&id].placement.holders;
-        let is_apart = |it: &ShardId| matches!((holders(*it) & holders(parent)).len(), 1 | 2);
+        let leader = |id: ShardId| layout.shards[&id].placement.target[0];
+        let is_apart = |&it: &ShardId| {
+            matches!((holders(it) & holders(parent)).len(), 1 | 2)
+                && !holders(parent).contains(&leader(it))
+        };
         let child = world.children_of(parent)?.into_iter().find(is_apart)?;
         let mut servers = Vec::from_iter(holders(child).iter().copied());
-        servers.sort_by_key(|it| holders(parent).contains(it));
+        servers.sort_by_key(|it| (holders(parent).contains(it), *it != leader(child)));
         Some((world, parent, child, servers))
     };
     let (mut world, parent, child, servers) = (1..100).find_map(split).unwrap();
@@ -261,7 +271,7 @@ fn an_heir_may_restart_lose_its_disk_or_be_lost_itself() {
         world.inflict(Fault::Add(SiteId(1)));
         finish_commands(&mut world);
         // Or the shard may be on its way to the new server, and keep a holder that is not in its target.
-        run_until_moves_are_over(&mut world);
+        world.run_until_moves_are_over(TIMEOUT);
         world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
         let lost = lose(&mut world, shard);
         world.inflict(Fault::UnsafeRecovery(lost));
@@ -276,26 +286,39 @@ fn so_it_may_amid_moves() {
     let mut was_moving = false;
     for (seed, fate) in (5..).zip([Some(OnDisk::Kept), Some(OnDisk::Empty), None]) {
         for after_ms in [0, 1500, 4000] {
-            eprintln!("seed {seed}: {fate:?} after {after_ms} ms");
-            let mut world = running(seed, true);
-            let shard = ShardId(0);
-            let vehicle = vehicles_of(&world, shard)[0];
-            world.inflict(Fault::Add(SiteId(1)));
-            world.inflict(Fault::Add(SiteId(2)));
-            finish_commands(&mut world);
-            world.run_for(Duration::from_millis(after_ms));
-            world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
-            let layout = world.directory().layout.clone();
-            was_moving |= layout.placements().any(|(_, it)| it.holders.len() > 5);
-            let lost = Vec::from_iter(layout.shards[&shard].placement.holders.clone());
-            world.is_reading = false;
-            (lost.iter()).for_each(|&id| world.inflict(Fault::CutPower(id)));
-            recover_as_advised(&mut world, lost);
-            befall_the_heir(&mut world, shard, fate);
-            assert_eq!(world.readable(vehicle), [0]);
+            was_moving |= lose_amid_moves(seed, fate, after_ms);
         }
     }
     assert!(was_moving);
+}
+
+/// Bug 3103. On these seeds the move had just settled, and the server that it left became a stand-in.
+#[test]
+fn a_lost_heir_is_replaced_though_a_former_holder_has_kept_its_replica() {
+    lose_amid_moves(110_007, None, 1500);
+    lose_amid_moves(132_007, None, 4000);
+}
+
+/// Returns whether any log was moving.
+fn lose_amid_moves(seed: u64, fate: Option<OnDisk>, after_ms: u64) -> bool {
+    eprintln!("seed {seed}: {fate:?} after {after_ms} ms");
+    let mut world = running(seed, true);
+    let shard = ShardId(0);
+    let vehicle = vehicles_of(&world, shard)[0];
+    world.inflict(Fault::Add(SiteId(1)));
+    world.inflict(Fault::Add(SiteId(2)));
+    finish_commands(&mut world);
+    world.run_for(Duration::from_millis(after_ms));
+    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
+    let layout = world.directory().layout.clone();
+    let was_moving = layout.placements().any(|(_, it)| it.holders.len() > 5);
+    let lost = Vec::from_iter(layout.shards[&shard].placement.holders.clone());
+    world.is_reading = false;
+    (lost.iter()).for_each(|&id| world.inflict(Fault::CutPower(id)));
+    recover_as_advised(&mut world, lost);
+    befall_the_heir(&mut world, shard, fate);
+    assert_eq!(world.readable(vehicle), [0]);
+    was_moving
 }
 
 /// `unsafe-recover` may say to stop a server that was joining another shard, and to name that too.
@@ -637,6 +660,7 @@ fn empty_disks_count_as_lost_in_a_group_that_was_restored_too() {
         (world.archived_of(vehicle) < 2).then(|| "its new report is not archived".into())
     });
     world.run_for(Duration::from_secs(10));
+    run_until_backups_list_the_archive(&mut world);
 
     let shard = world.shard_of(vehicle);
     let mut lost = lose(&mut world, shard);

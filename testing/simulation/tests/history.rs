@@ -305,6 +305,10 @@ fn an_unsafe_recovery_gives_up_no_part_for_a_read_error_unless_the_operator_says
 #[test]
 fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {
     let (mut world, voters) = with_history(5);
+    // A report that is logged but unacknowledged at the loss may be sent again under a new number, where the checks
+    // would not know it.
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
     let lost = [voters[1], voters[3], voters[4]];
     lost.into_iter()
         .for_each(|server| world.inflict(Fault::CutPower(server)));
@@ -312,6 +316,7 @@ fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {
     world.run_for(seconds(2));
 
     world.inflict(Fault::UnsafeRecovery(lost.into()));
+    world.is_reporting = true;
     let log = LogId::Shard(world.session_of(BUSY).prefix().root());
     world.run_for(seconds(30));
     (2..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
@@ -412,13 +417,12 @@ fn a_vehicle_that_was_parked_for_most_of_a_long_history_is_read_with_any_two_ser
         delay_a_site: Duration::from_millis(30),
         ..Shape::calm(5, 1, 30)
     };
-    let mut world = World::new(1, shape);
+    let mut world = World::arranged(1, shape, |_, roots| roots[BUSY] = roots[PARKED]);
     world.is_reading = false;
     world.run_until_whole(seconds(60));
-    let busy = (1..30).find(|it| world.shard_of(*it) == world.shard_of(PARKED));
     world.push_reports(PARKED, 5);
     while world.flushes_of(PARKED) < 20 * directory::FLUSHES_IN_A_SEGMENT {
-        world.push_reports(busy.unwrap(), 40);
+        world.push_reports(BUSY, 40);
         world.run_until_acked(seconds(60));
     }
     world.push_reports(PARKED, 5);

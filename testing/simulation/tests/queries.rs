@@ -179,7 +179,19 @@ fn queries_are_decoded_round_a_holder_that_is_paused_or_whose_reads_hang() {
 
 #[test]
 fn a_few_queries_are_answered_though_one_server_is_dead_and_anothers_reads_hang() {
-    let mut world = with_history(4);
+    query_beside_a_dead_server_and_hung_reads(4);
+}
+
+#[test]
+#[should_panic(expected = "timed_out")]
+fn known_issue_3104_none_of_those_queries_ever_times_out() {
+    for seed in 242_004..242_400 {
+        query_beside_a_dead_server_and_hung_reads(seed);
+    }
+}
+
+fn query_beside_a_dead_server_and_hung_reads(seed: u64) {
+    let mut world = with_history(seed);
     world.inflict(Fault::CutPower(ServerId(1)));
     world.run_for(5 * SECOND);
     world.inflict(Fault::FailDisk(
@@ -282,7 +294,8 @@ fn answers_to_a_burst(count: usize) -> Vec<u64> {
         flush_bytes: 32 << 20,
         ..Shape::calm(5, 1, 1)
     };
-    let mut world = World::new(1, shape);
+    // Its leader is in the middle site. Credit grows once a round trip, so the first burst takes 310 ms from an end.
+    let mut world = World::arranged(1, shape, |_, roots| roots[0] = wire::ShardId(2));
     world.run_until_whole(60 * SECOND);
     world.is_reading = false;
     world.push_reports(0, 500);
@@ -323,20 +336,28 @@ fn a_turn_gives_fewer_pages_if_they_hold_many_small_reports() {
 /// A page waits on the leader's link in front of the log's entries.
 #[test]
 fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_reports() {
-    flood_the_feed_on_links_of(125_000_000);
+    flood_the_feed_on_links_of(125_000_000, 1);
 }
 
 #[test]
 fn large_reads_do_not_hold_up_reports_on_narrow_links() {
-    flood_the_feed_on_links_of(3_000_000);
+    flood_the_feed_on_links_of(3_000_000, 1);
 }
 
-fn flood_the_feed_on_links_of(bytes_per_s: u32) {
+#[test]
+#[should_panic(expected = "reports waited")]
+fn known_issue_3102_large_reads_never_hold_up_reports_for_a_second() {
+    for seed in 121_001..121_400 {
+        flood_the_feed_on_links_of(3_000_000, seed);
+    }
+}
+
+fn flood_the_feed_on_links_of(bytes_per_s: u32, seed: u64) {
     let shape = Shape {
         flush_bytes: 32 << 20,
         ..Shape::calm(5, 1, VEHICLES)
     };
-    let mut world = World::new(1, shape);
+    let mut world = World::new(seed, shape);
     world.run_until_whole(60 * SECOND);
     world.is_reading = false;
     world.push_reports(0, 4000);

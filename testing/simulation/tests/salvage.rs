@@ -5,6 +5,7 @@ use std::time::Duration;
 use directory::{Archive, LogId, ServerId, SiteId};
 use keys::GroupTime;
 use server::{Cursor, Request};
+use wire::ShardId;
 use wrenfield_simulation::{ColdCopy, Fault, Shape, StoreFault, World};
 
 const VEHICLES: usize = 12;
@@ -37,12 +38,20 @@ fn compact(world: &mut World) {
 
 /// A group whose history is all on its disks, and what the two that will be left know of it.
 fn with_local_history(seed: u64, is_compacted: bool) -> (World, ColdCopy) {
+    with_local_history_as(seed, is_compacted, |_| ())
+}
+
+fn with_local_history_as(
+    seed: u64,
+    is_compacted: bool,
+    arrange: fn(&mut [ShardId]),
+) -> (World, ColdCopy) {
     let shape = Shape {
         flush_bytes: 4 << 10,
         periods_ms: &[300, 1000],
         ..Shape::calm(5, 1, VEHICLES)
     };
-    let mut world = World::new(seed, shape);
+    let mut world = World::arranged(seed, shape, |_, roots| arrange(roots));
     world.run_until_whole(TIMEOUT);
     world.set_archive(Archive::new("lake".into(), 86_400));
     report_for(&mut world, seconds(15));
@@ -206,7 +215,8 @@ fn nothing_is_salvaged_from_an_object_until_it_has_a_voucher() {
 /// No backup is left to tell of the erasure.
 #[test]
 fn what_a_salvaged_object_lacks_is_called_lost_until_it_is_erased_again() {
-    let (mut world, copy) = with_local_history(3, true);
+    // All three of that root's parts are on the servers that will be lost, so the vehicle's has to be salvaged.
+    let (mut world, copy) = with_local_history_as(3, true, |roots| roots[ERASED] = ShardId(1));
     archive_all(&mut world);
     world.erase_now(ERASED);
     finish_commands(&mut world);

@@ -88,8 +88,10 @@ fn queries_that_lack_the_same_bytes_of_a_dead_holders_part_fetch_them_once() {
         world.run_until_acked(60 * SECOND);
         world.command(Request::Flush);
         world.run_for(10 * SECOND);
-        let others = world.servers().into_iter().filter(|id| *id != leader);
-        others.take(2).for_each(|id| world.inflict(Fault::Kill(id)));
+        // The first three have the parts, and the others only parity.
+        for &id in &world.initial_voters_of(0)[1..3] {
+            world.inflict(Fault::Kill(id));
+        }
         world.run_for(5 * SECOND);
 
         let before = world.count(|it| it.frame_bytes_sent);

@@ -85,8 +85,20 @@ fn clear_backlogs(world: &mut World) -> (Duration, Duration) {
 /// Its load is over twice what it is used to, which would be an excuse if its neighbours' were not too.
 #[test]
 fn a_starved_server_leaves_the_routes_and_the_lead_until_it_is_well_even_in_a_rush_hour() {
+    starve_a_server(1);
+}
+
+#[test]
+#[should_panic(expected = "ms against")]
+fn known_issue_3102_waits_never_rise_by_half_without_a_starved_server() {
+    for seed in 22_001..22_100 {
+        starve_a_server(seed);
+    }
+}
+
+fn starve_a_server(seed: u64) {
     for (steal, pace) in [(STEAL, 1), (HEAVY_STEAL, 4)] {
-        let mut world = reporting(32 << 20);
+        let mut world = reporting_on(seed, 32 << 20);
         let calm = only_these_stay_out(&mut world, &[], seconds(5));
         world.inflict(Fault::Pace(pace));
         world.run_for(seconds(2));

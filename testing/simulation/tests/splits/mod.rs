@@ -30,7 +30,10 @@ fn shape(sites: usize, servers_a_site: u16) -> Shape {
 }
 
 fn reporting(seed: u64, shape: Shape) -> World {
-    let mut world = World::new(seed, shape);
+    start_reporting(World::new(seed, shape))
+}
+
+fn start_reporting(mut world: World) -> World {
     world.run_until_whole(TIMEOUT);
     world.is_reporting = true;
     world.run_for(seconds(2));
@@ -60,6 +63,30 @@ fn cut_off(world: &mut World, from: &[ServerId], lasts: Duration) {
         stalls: false,
     });
     world.inflict_after(lasts, Fault::Heal);
+}
+
+/// The planner places children by the load, so `set_up` is tried on other seeds until it has the layout that it needs.
+fn first_fit<T>(seed: u64, set_up: impl FnMut(u64) -> Option<T>) -> T {
+    let mut seeds = (seed..).step_by(100).take(50);
+    seeds.find_map(set_up).expect("no seed gives that layout")
+}
+
+fn children_with_vehicles(world: &World, parent: ShardId) -> impl Iterator<Item = ShardId> {
+    let has_a_vehicle = |child: &ShardId| {
+        let bucket = world.directory().layout.shards[child].bucket;
+        (0..VEHICLES).any(|it| bucket.contains(world.session_of(it)))
+    };
+    let children = world.children_of(parent).unwrap();
+    children.into_iter().filter(has_a_vehicle)
+}
+
+/// A child of `parent` that has a vehicle, and [`three_of`] its holders.
+fn child_apart(
+    world: &World,
+    parent: ShardId,
+    spared: &[LogId],
+) -> Option<(ShardId, Vec<ServerId>)> {
+    children_with_vehicles(world, parent).find_map(|it| Some((it, three_of(world, it, spared)?)))
 }
 
 /// The leader of `log` and two more of its holders, of which none of `spared` has more than two.
@@ -229,14 +256,13 @@ fn a_split_that_cannot_start_is_dropped_and_leaves_nothing_behind_and_its_ids_ne
 
 #[test]
 fn a_parent_goes_on_taking_reports_while_a_ready_child_has_no_quorum() {
-    let mut world = reporting(6, shape(5, 3));
-    let parent = world.shard_of(0);
-    split_until(&mut world, parent, SplitStep::Ready);
-    let children = world.children_of(parent).unwrap();
-    let three = children
-        .into_iter()
-        .find_map(|child| three_of(&world, child, &[LogId::Shard(parent)]))
-        .unwrap();
+    let (mut world, parent, three) = first_fit(6, |seed| {
+        let mut world = reporting(seed, shape(5, 3));
+        let parent = world.shard_of(0);
+        split_until(&mut world, parent, SplitStep::Ready);
+        let (_, three) = child_apart(&world, parent, &[LogId::Shard(parent)])?;
+        Some((world, parent, three))
+    });
     three.iter().for_each(|&id| world.inflict(Fault::Pause(id)));
     world.run_for(seconds(5));
     let acked = world.acked(0);

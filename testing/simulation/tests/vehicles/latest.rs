@@ -245,7 +245,8 @@ fn vehicles_that_were_parked_in_many_segments_are_found_in_one_round_of_scans() 
         delay_a_site: Duration::from_millis(20),
         ..Shape::calm(5, 1, 100)
     };
-    let mut world = World::new(1, shape);
+    // That root's leader is in the middle site.
+    let mut world = World::arranged(1, shape, |_, roots| roots[..14].fill(wire::ShardId(2)));
     world.run_until_whole(TIMEOUT);
     let shard = world.shard_of(0);
     let parked = Vec::from_iter((0..100).filter(|it| world.shard_of(*it) == shard).take(14));

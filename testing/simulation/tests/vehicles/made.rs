@@ -1,7 +1,7 @@
 //! A report keeps the time of its making wherever it is stored, and the list finds each vehicle's newest.
 
 use directory::Archive;
-use server::Making;
+use server::{ListedVehicle, Making, Missing};
 
 use super::{between::all_of, latest::list_with, *};
 
@@ -27,8 +27,19 @@ fn makings(world: &mut World) -> Vec<Vec<Making>> {
 }
 
 fn assert_newest_are(world: &mut World, seqs: &[u64]) {
-    for (nth, vehicle) in list_with(world, |_| {}).into_iter().enumerate() {
-        let newest = vehicle.newest.unwrap().unwrap();
+    // A tenth of the store's requests take seconds, and a page says so instead of waiting.
+    let is_late = |it: &ListedVehicle| {
+        let outcomes = [&it.latest, &it.newest];
+        (outcomes.iter()).any(|it| matches!(it, Some(Err(Missing::Unavailable))))
+    };
+    let mut listed = list_with(world, |_| {});
+    if world.directory().archive.is_some() && listed.iter().any(is_late) {
+        listed = list_with(world, |_| {});
+    }
+    for (nth, vehicle) in listed.into_iter().enumerate() {
+        let Some(Ok(newest)) = &vehicle.newest else {
+            panic!("at {:?}: {vehicle:?}", world.now())
+        };
         world.check_report(nth, seqs[nth], newest.received, &newest.payload);
     }
 }
