@@ -35,4 +35,4 @@ The simulation's `last_batches.rs` changes the leader straight after the snapsho
 **What is left cannot be fixed.** Take one snapshot from group version 1 whose last batch is not known to be committed, and a later backup. In one history the batch was committed. In another it was overruled, and the vehicle restarted and sent other bytes under that number.
 The two backups differ only in the session's running hash, which cannot be checked without the reports that are lost. So a restore that keeps the batch in the first history gives wrong bytes in the second.
 If the vehicle has sent nothing since, that hash does prove the bytes. It is the same, though, if the batch was overruled and the next leader saved the retry. To keep the batch would then give the report a date that it never had.
-The same holds for a term that the state has forgotten.
+The same holds for a term that the state has forgotten. `released/last_batch_of_version_1.py` checks that such a batch is written out.

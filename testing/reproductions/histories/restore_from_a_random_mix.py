@@ -96,7 +96,8 @@ def act(what):
         shards = group.status()["shards"]
         group.run("split", dice.choice([it["id"]["shard"] for it in shards if not it.get("children")]))
     elif what == "erase" and sent[name]:
-        group.run("erase", name, "--yes", *["--now"] * (dice.random() < 0.5)).check_returncode()
+        done = erase_now(group, name) if dice.random() < 0.5 else group.run("erase", name, "--yes")
+        assert done.returncode == 0, done
         erased.setdefault(name, []).append((len(ages), len(sent[name])))
     elif what == "revoke" and name not in revoked:
         group.must("revoke", name)
