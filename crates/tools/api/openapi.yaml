@@ -137,6 +137,7 @@ paths:
                   key_replacements: { type: integer, format: int32, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
                   alarm: { $ref: "#/components/schemas/Alarm" }
+                  unconfirmed_after_ms: { $ref: "#/components/schemas/UnconfirmedAfter" }
                   supports: { type: integer, format: int32, description: "The 16 bits that it declared with its latest ticket, or 0. Their meaning is the application's." }
                   last_welcome:
                     description: When a hello of it was last accepted, and at which server, as far as its shard's present leader remembers.
@@ -192,7 +193,7 @@ paths:
                   end: { type: integer, format: int64, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
                   follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a lost span, if the read begins in the 30 days after a restore's, or within 30 days of an unsafe recovery's. If every clock was wrong then, some lost reports belong in the answer." }
-                  unconfirmed_after_ms: { type: integer, format: int64, description: "The date of a blackout since which this vehicle has saved nothing. After a power cut the answer is whole. After a return to snapshots it lacks what was acknowledged after this date." }
+                  unconfirmed_after_ms: { $ref: "#/components/schemas/UnconfirmedAfter" }
                   perhaps_received_later: { const: true, description: "No report was received between the dates, but some that came later were made between them, or may have been. Ask again with `made=true`." }
                   next: { type: integer, format: int64, description: "With `made`, the next page's `from`. The last page has none." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
@@ -1177,6 +1178,7 @@ components:
         found: { type: integer, format: int64, description: How many reports the group had. Sequence numbers from here on have been given out again. }
         acknowledged: { type: integer, format: int64, description: "How many the vehicle says were acknowledged. If that is no more, it says that they were other reports." }
         raised_ms: { $ref: "#/components/schemas/Time" }
+    UnconfirmedAfter: { type: [integer, "null"], format: int64, description: "The date of a blackout since which this vehicle has saved nothing. After a power cut the answer is whole. After a return to snapshots it lacks what was acknowledged after this date." }
     Vehicle:
       type: object
       required: [name, session, reports, last_heard_ms, connected, revoked]
@@ -1190,6 +1192,7 @@ components:
         key_replacements: { type: integer, format: int32, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240. Left out if it is 0." }
         perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
         alarm: { $ref: "#/components/schemas/Alarm" }
+        unconfirmed_after_ms: { $ref: "#/components/schemas/UnconfirmedAfter" }
         latest: { $ref: "#/components/schemas/Report" }
         missing:
           description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.

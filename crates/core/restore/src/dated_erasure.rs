@@ -30,15 +30,16 @@ fn first_asked_at(erasure: &Erasure) -> GroupTime {
     }
 }
 
+/// Leaves out those that a restore has put into its own numbers, since it gave them no date.
+pub(crate) fn dated_in(state: &State) -> impl Iterator<Item = &Erasure> {
+    let is_translated =
+        |it: &Erasure| it.below > 0 && it.asked == ForeignErasure::as_asked(it.below);
+    (state.manifest.erasures.all().iter()).filter(move |it| !is_translated(it))
+}
+
 impl DatedErasure {
-    /// Leaves out those that a restore has put into its own numbers, since it gave them no date.
     pub(crate) fn all_in(state: &State) -> impl Iterator<Item = Self> {
-        let erasures = state.manifest.erasures.all().iter();
-        let is_translated =
-            |it: &Erasure| it.below > 0 && it.asked == ForeignErasure::as_asked(it.below);
-        erasures
-            .filter(move |it| !is_translated(it))
-            .map(|it| Self::new(it, state.calendar.date_of(first_asked_at(it)), false))
+        dated_in(state).map(|it| Self::new(it, state.calendar.date_of(first_asked_at(it)), false))
     }
 
     /// Those in an operator's list of endings, which may be later than every source.

@@ -34,7 +34,7 @@ pub use self::{
     dated_erasure::DatedErasure,
     found::Found,
     line::Line,
-    listed_endings::take_listed_endings,
+    listed_endings::{erasures_in, take_listed_endings},
     other_histories::{EarlierCounts, PartToRead, keep_the_present_history, sessions_to_revoke},
     records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},

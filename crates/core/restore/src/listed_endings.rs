@@ -1,26 +1,40 @@
-//! Gives a restored shard the endings in the operator's list, which may be later than every source.
+//! Gives a restored shard the endings in the operator's list, which may be later than every source, and the erasures of
+//! the groups that it abandons.
 
-use server::state::{
-    State,
-    endings::{Owed, Witness},
-    foreign_erasure::{ForeignErasure, Reach},
-    session_snapshot::decode,
+use server::{
+    Backup,
+    state::{
+        State,
+        endings::{Owed, Witness},
+        foreign_erasure::{ForeignErasure, Reach},
+        session_snapshot::decode,
+    },
 };
 use types::{Ending, Erased};
 
-use crate::sources::Merged;
+use crate::{dated_erasure::dated_in, sources::Merged};
+
+/// Those of a group that has run since, as its list of endings would have them.
+pub fn erasures_in(backup: &Backup) -> Vec<Erased> {
+    let state = State::at(&backup.checkpoint);
+    let listed = |it: &directory::Erasure| {
+        let session = backup.checkpoint.sessions.get(it.session).map(decode);
+        state.as_listed(*it, session.unwrap_or_default().position.next)
+    };
+    dated_in(&state).map(listed).collect()
+}
 
 /// Nothing says which history each is of, so it is taken as a lost one's: it ends no key or report that came later.
-pub fn take_listed_endings(bases: &mut Merged, endings: &[Ending]) {
+/// Of a group that is abandoned, only the `erasures` count.
+pub fn take_listed_endings(bases: &mut Merged, endings: &[Ending], erasures: &[Erased]) {
+    let keys = (endings.iter()).map(|it| (it.key.session, Some(it), it.erased));
+    let erasures = (erasures.iter()).map(|it| (it.erasure.session, None, Some(*it)));
+    let all = Vec::from_iter(keys.chain(erasures));
     let mut later_stages = Vec::<crate::Stage>::new();
     // A child's id is above its parent's, and it has the last word on its sessions' keys.
-    for (base, refill) in bases.values_mut().rev().filter(|_| !endings.is_empty()) {
+    for (base, refill) in bases.values_mut().rev().filter(|_| !all.is_empty()) {
         let ours = State::at(&base.checkpoint);
-        for ending in endings
-            .iter()
-            .filter(|it| ours.stage.has_had(it.key.session))
-        {
-            let id = ending.key.session;
+        for &(id, ending, erased) in all.iter().filter(|it| ours.stage.has_had(it.0)) {
             let session = base
                 .checkpoint
                 .sessions
@@ -28,7 +42,9 @@ pub fn take_listed_endings(bases: &mut Merged, endings: &[Ending]) {
                 .map(decode)
                 .unwrap_or_default();
             let is_last = !later_stages.iter().any(|it| it.has_had(id));
-            if is_last && Owed::by(&session, &ending.key, Witness::Lost).revocation {
+            if let Some(ending) = ending.filter(|_| is_last)
+                && Owed::by(&session, &ending.key, Witness::Lost).revocation
+            {
                 let refill = refill.get_or_insert_default();
                 match ending.key.key_serial > session.generation.key_replacements() {
                     true => refill.outnumbered.push((ending.key.clone(), ending.at)),
@@ -41,7 +57,7 @@ pub fn take_listed_endings(bases: &mut Merged, endings: &[Ending]) {
                 erasure,
                 date,
                 is_whole,
-            }) = ending.erased.filter(|_| is_lacking)
+            }) = erased.filter(|_| is_lacking)
             {
                 let reach = if is_whole {
                     Reach::All

@@ -48,6 +48,13 @@ pub struct Summary {
     /// A gateway writes for it, so it has no key of its own.
     #[serde(default, with = "directory::since_v4::hint")]
     pub has_a_gateway: bool,
+    /// See [`Page::unconfirmed_after`](crate::Page::unconfirmed_after).
+    #[serde(
+        default,
+        rename = "unconfirmed_after_ms",
+        with = "directory::since_v4::hint"
+    )]
+    pub unconfirmed_after: Option<WallTime>,
 }
 
 impl Summary {

@@ -59,6 +59,9 @@ pub struct ListedVehicle {
     /// What its vehicle has said of those.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alarm: Option<types::Alarm>,
+    /// See [`types::Page::unconfirmed_after`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_after_ms: Option<WallTime>,
     /// The last of its `reports`, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub latest: Option<Report>,
@@ -116,6 +119,7 @@ impl From<types::ListedVehicle> for ListedVehicle {
             key_replacements: Some(summary.key_replacements).filter(|it| *it > 0),
             perhaps_incomplete: summary.perhaps_incomplete,
             alarm: summary.alarm,
+            unconfirmed_after_ms: summary.unconfirmed_after,
             missing: latest.as_ref().and_then(|it| it.as_ref().err().copied()),
             latest: latest.and_then(Result::ok).map(|it| report(it, 0)),
             newest_missing: newest.as_ref().and_then(|it| it.as_ref().err().copied()),

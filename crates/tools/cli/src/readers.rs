@@ -47,11 +47,15 @@ pub fn warn_of_a_loss_until(end: WallTime) {
 
 /// For a read that reaches a blackout which `began` then, and for which no vehicle has vouched.
 pub fn note_a_blackout(began: WallTime) {
-    eprintln!(
-        "note: every server stopped soon after {}. If their disks then went back to snapshots, this lacks what was acknowledged \
+    eprintln!("note: {}", describe_a_blackout(began));
+}
+
+pub fn describe_a_blackout(began: WallTime) -> String {
+    format!(
+        "every server stopped soon after {}. If their disks then went back to snapshots, this lacks what was acknowledged \
          after those were taken",
         crate::times::date(began)
-    );
+    )
 }
 
 /// What a page does to its reader's cursors. `None` is for a shard that has been read to its end.

@@ -109,6 +109,11 @@ impl VehicleStatus {
         if summary.perhaps_incomplete {
             lines.push(("alarm", self.about_alarm(summary.alarm)));
         }
+        lines.extend(
+            summary
+                .unconfirmed_after
+                .map(|it| ("blackout", crate::readers::describe_a_blackout(it))),
+        );
         if summary.erased > 0 {
             let reports = text::count(summary.erased, "report");
             lines.push(("erased", format!("its first {reports}")));

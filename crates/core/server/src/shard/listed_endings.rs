@@ -67,12 +67,8 @@ impl Leader {
             return None;
         }
         let (session, erasures) = (self.session(id, view), &view.state.manifest.erasures);
-        let erased = erasures.of(id).last().map(|&erasure| Erased {
-            erasure,
-            date: view.state.calendar.date_of(erasure.first_asked_at()),
-            is_whole: erasure.below >= session.position.next
-                && !erasures.has_first_call_of(&erasure),
-        });
+        let erased =
+            (erasures.of(id).last()).map(|&it| view.state.as_listed(it, session.position.next));
         let ending = Ending {
             group: cx.directory().group,
             recovery: self.ledger.unsafe_recoveries(),

@@ -57,7 +57,8 @@ pub struct Vehicles {
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
     /// {seq, received_ms, made_ms (if earlier), payload (base64)}, or `missing`: expired, erased, lost or unavailable.
     /// --newest adds `newest` or `newest_missing` as well. A flagged vehicle
-    /// has `perhaps_incomplete`, and `alarm`: {found, acknowledged, raised_ms}
+    /// has `perhaps_incomplete`, and `alarm`: {found, acknowledged, raised_ms}. One that has saved nothing since a blackout
+    /// has `unconfirmed_after_ms`
     // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
     // form more easily. Turn it on in scripts. See journal/latest-reports.md.
     #[arg(long)]
@@ -201,9 +202,10 @@ fn for_people(vehicle: &ListedVehicle, wants_newest: bool) -> String {
         (None, Some(why)) => format!("({why:?})").to_lowercase(),
         (None, None) => String::new(),
     };
-    let latest = match vehicle.perhaps_incomplete {
-        true => format!("(perhaps incomplete) {latest}"),
-        false => latest,
+    let latest = match (vehicle.perhaps_incomplete, vehicle.unconfirmed_after_ms) {
+        (true, _) => format!("(perhaps incomplete) {latest}"),
+        (false, Some(_)) => format!("(unheard since a blackout) {latest}"),
+        (false, None) => latest,
     };
     let name = vehicle.name.as_ref().map_or("-", |it| it.as_str());
     row([

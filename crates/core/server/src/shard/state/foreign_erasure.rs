@@ -3,7 +3,7 @@
 
 use directory::{Asked, Cut, Erasure, GroupVersion};
 use keys::{GroupTime, WallTime};
-use types::mail;
+use types::{Erased, mail};
 
 use super::{State, mail::Letter, mail_erasure::MailBound};
 
@@ -40,6 +40,17 @@ pub enum Reach {
 }
 
 impl State {
+    /// For a session that has saved `reports` here. A closed shard cannot tell whether its children spared any.
+    pub fn as_listed(&self, erasure: Erasure, reports: u64) -> Erased {
+        Erased {
+            erasure,
+            date: self.calendar.date_of(erasure.first_asked_at()),
+            is_whole: erasure.below >= reports
+                && self.stage.accepts(erasure.session)
+                && !self.manifest.erasures.has_first_call_of(&erasure),
+        }
+    }
+
     /// The first unsafe recovery that this log has been through, and `other` has not.
     pub fn cut_that_gave_up(&self, other: &Self) -> Option<&Cut> {
         let is_later = self.ledger.unsafe_recoveries() > other.ledger.unsafe_recoveries();

@@ -318,6 +318,7 @@ impl State {
             erased: self.manifest.erasures.below(id),
             perhaps_incomplete: self.is_perhaps_incomplete(id),
             alarm: self.alarms.of(id),
+            unconfirmed_after: self.unconfirmed_for(id, session),
             ..session.summary(&self.calendar)
         }
     }

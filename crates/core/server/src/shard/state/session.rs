@@ -200,6 +200,7 @@ impl Session {
             last_refusal: None,
             last_welcome: None,
             has_a_gateway: false,
+            unconfirmed_after: None,
             name: None,
             perhaps_incomplete: false,
             alarm: None,

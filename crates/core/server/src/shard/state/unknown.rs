@@ -489,6 +489,35 @@ mod tests {
         assert_eq!(doubted[1], GroupTime(30)..GroupTime(50));
     }
 
+    /// The lost servers' clocks were an hour slow, and a read from long before ends just short of the recovery's span.
+    #[test]
+    #[should_panic(expected = "the read has no flag")]
+    fn known_issue_1113_a_read_that_begins_long_before_an_unsafe_recovery_is_flagged() {
+        let (mut state, day) = (State::new(ShardId(0)), 86_400_000);
+        apply(
+            &mut state,
+            100 * day,
+            100 * day,
+            [Command::Upgrade(GroupVersion::V4)],
+        );
+        let cut = directory::Cut {
+            flush: 0,
+            settled: 0,
+            end: GroupTime(100 * day),
+            at: GroupTime(101 * day),
+            history: 0,
+            recovery: 1,
+            is_inherited: false,
+        };
+        std::sync::Arc::make_mut(&mut state.manifest).cuts.push(cut);
+
+        assert!(state.loss_before(WallTime(99 * day)).is_some());
+        assert!(
+            state.loss_before(WallTime(60 * day)).is_some(),
+            "the read has no flag"
+        );
+    }
+
     /// Bug 2271. The backup ends at 100, and the restored group's servers start at 200.
     #[test]
     fn the_disks_may_have_gone_back_only_in_a_blackout_since_the_last_restore() {

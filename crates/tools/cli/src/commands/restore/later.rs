@@ -7,13 +7,14 @@ use std::{
 
 use anyhow::{Context, ensure};
 use authority::{Authority, Bootstrap, OldAuthority};
-use directory::{Directory, RestoredAs};
-use server::GroupRecord;
+use directory::{Directory, RestoredAs, Roots};
+use server::{Backup, GroupRecord};
 use storage::restore::note;
 use wire::KeyId;
 
 use super::{
     Restore,
+    left_behind::backups_in,
     stores::{Source, groups_of_the_root},
 };
 use crate::text;
@@ -51,6 +52,25 @@ pub(super) fn check<'a>(
         text::list(later.iter().map(|it| format!("{it:016x}")))
     );
     Ok(stored)
+}
+
+/// Those that the root vouches for. A group may be abandoned because its backups are damaged, so that stops nothing.
+pub(super) fn backups_of(later: &[(u64, &Source)], roots: &Roots) -> Vec<Backup> {
+    let of_one = |&(group, source): &(u64, &Source)| {
+        let mut backups = backups_in(source, group).unwrap_or_else(|error| {
+            eprintln!("warning: repeat the erasures of group {group:016x}, which cannot be read: {error:#}");
+            Vec::new()
+        });
+        let count = backups.len();
+        backups.retain(|it| it.tagged_under(group, roots).is_some());
+        if backups.len() < count {
+            eprintln!(
+                "warning: repeat the erasures of group {group:016x}, whose backups this root cannot check"
+            );
+        }
+        backups
+    };
+    later.iter().flat_map(of_one).collect()
 }
 
 /// A group that was restored into other stores leaves no trace in ours, so nothing shows whether it has run. `ours` is the

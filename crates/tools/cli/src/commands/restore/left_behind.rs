@@ -14,6 +14,7 @@ use restore::{
     DatedErasure, Line,
     left_behind::{Sieve, Version},
 };
+use server::Backup;
 use storage::{
     backups,
     ownership::End,
@@ -95,7 +96,7 @@ pub(super) fn write_for_a_restore(
     lines: &[(ShardId, Line)],
 ) -> anyhow::Result<Written> {
     for &(group, source) in &survey.later {
-        survey.versions.extend(backups_in(source, group)?);
+        survey.versions.extend(versions_in(source, group)?);
     }
     let mut counts = BTreeMap::new();
     // A child comes after its parent.
@@ -147,23 +148,28 @@ impl Written {
 }
 
 /// The latest of each of `group`'s shards there.
-fn backups_in(source: &Source, group: u64) -> anyhow::Result<Vec<Version>> {
+pub(super) fn backups_in(source: &Source, group: u64) -> anyhow::Result<Vec<Backup>> {
     let read = || {
         for_each(backups::latest(&source.store, group)?, |shard, _| {
             let backup = backups::read(&source.store, group, shard)?;
-            let backup = backup.context("its backup has just been replaced; run this again")?;
-            Ok(Version::of_backup(&backup))
+            backup.context("its backup has just been replaced; run this again")
         })
     };
     let found = read().with_context(|| source.url.clone())?;
     Ok(found.into_values().collect())
 }
 
-/// The restored group's stores, and then the rest of those `given`, with every erasure that the group has put there.
+pub(super) fn versions_in(source: &Source, group: u64) -> anyhow::Result<Vec<Version>> {
+    let backups = backups_in(source, group)?;
+    Ok(backups.iter().map(Version::of_backup).collect())
+}
+
+/// The restored group's stores, and then the rest of those `given`, with every erasure that it or a `rival` has put there.
 /// Those given stand in for the ones that it was founded with, if it has moved to them.
 pub(super) fn stores_and_erasures(
     paths: &Paths,
     given: Vec<Source>,
+    rival: Option<u64>,
 ) -> anyhow::Result<(Vec<Source>, Vec<DatedErasure>)> {
     let founding = paths.read_founding_file()?;
     let plan = paths.read_plan().ok();
@@ -199,11 +205,13 @@ pub(super) fn stores_and_erasures(
     );
     let mut erasures = Vec::new();
     for source in &stores {
-        erasures.extend(
-            backups_in(source, founding.group)?
-                .iter()
-                .flat_map(Version::erasures),
-        );
+        for group in rival.into_iter().chain([founding.group]) {
+            erasures.extend(
+                versions_in(source, group)?
+                    .iter()
+                    .flat_map(Version::erasures),
+            );
+        }
     }
     stores.extend(others);
     Ok((stores, erasures))

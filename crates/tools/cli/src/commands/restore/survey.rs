@@ -36,7 +36,7 @@ pub(super) struct Survey<'a> {
     pub disks: Vec<StoppedDisk>,
     /// What each source has of each shard, whether or not the new group goes on from it.
     pub versions: Vec<Version>,
-    /// The lost group's, from the operator's list.
+    /// The lost group's and the abandoned ones', from the operator's list.
     pub endings: Vec<api::Ending>,
     /// The shards that a store has a backup of.
     pub backed_up: BTreeSet<ShardId>,
@@ -149,9 +149,18 @@ impl<'a> Survey<'a> {
             describe_damage(&damaged_files)
         );
         restore::keep_the_present_history(&mut bases, outranked);
-        let listed = args.endings.as_ref().map(|it| it.of_group(group));
-        let endings = listed.transpose()?.unwrap_or_default();
-        restore::take_listed_endings(&mut bases, &endings);
+        let listed =
+            |group| (args.endings.as_ref()).map_or(Ok(Vec::new()), |it| it.of_group(group));
+        let (mut endings, mut abandoned) = (listed(group)?, Vec::new());
+        for id in BTreeSet::from_iter(later.iter().map(|it| it.0).chain(old.restored_as(group))) {
+            abandoned.extend(listed(id)?);
+        }
+        let mut erasures = Vec::from_iter(abandoned.iter().filter_map(|it| it.erased));
+        for backup in super::later::backups_of(&later, &tags.roots) {
+            erasures.extend(restore::erasures_in(&backup));
+        }
+        restore::take_listed_endings(&mut bases, &endings, &erasures);
+        endings.extend(abandoned);
         found.retain(|id, _| bases.contains_key(id));
 
         let mut stores = stores_by_region(&found, sources, &record)?;

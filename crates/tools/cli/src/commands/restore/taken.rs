@@ -180,23 +180,32 @@ pub fn left_behind_on(
             }
         }
     }
+    let (mut versions, mut given) = (survey::versions_in(&replicas), Vec::new());
+    for url in urls {
+        let source = Source::open(url.to_string(), None)?;
+        versions.extend(left_behind::versions_in(&source, record.id)?);
+        given.push(source);
+    }
     let write = || {
         let earlier = taken.erasures.clone().context(
             "an earlier release made this restore, and did not record which it kept. To read them, give the old disks to \
              `wrenfield restore --rehearse`, and ask that group",
         )?;
-        let given = urls.iter().map(|it| Source::open(it.to_string(), None));
-        let (stores, later) =
-            left_behind::stores_and_erasures(paths, given.collect::<Result<_, _>>()?)?;
-        let listed = paths.endings().of_group(record.id)?;
-        let listed = Vec::from_iter(DatedErasure::all_among(&listed));
+        let rival = Some(record.id).filter(|it| *it != taken.from_group);
+        let (stores, later) = left_behind::stores_and_erasures(paths, given, rival)?;
+        let mut listed = Vec::new();
+        for group in [taken.from_group, paths.read_founding_file()?.group]
+            .into_iter()
+            .chain(rival)
+        {
+            listed.extend(DatedErasure::all_among(&paths.endings().of_group(group)?));
+        }
         let intake = Intake {
             lines: &taken.lines,
             counts,
             erasures: [earlier, later, listed].concat(),
         };
         let stores = Vec::from_iter(stores.iter().map(|it| &it.store));
-        let versions = survey::versions_in(&replicas);
         left_behind::write(paths.dir(), (&versions, &disks), &stores, intake)
     };
     let notes = match write() {
