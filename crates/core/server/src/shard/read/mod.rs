@@ -31,10 +31,7 @@ use crate::{
     messages::{Inherited, Origin, Reply, Requester, Seek},
     overload::Queue,
     rpc::Rpc,
-    shard::{
-        state::{State, index::Index},
-        write::refusals::Recalled,
-    },
+    shard::state::{State, index::Index},
 };
 
 /// The longest page of a session's reports, or of the list of vehicles.
@@ -59,6 +56,13 @@ const FEW_REPORTS: u64 = 16;
 const FAR_BEHIND: Duration = Duration::from_millis(100);
 /// Their pages are copied on the loop, between reports.
 const MAX_CATCHING_UP_PER_TURN: usize = 2;
+
+/// What a leader remembers of one session, and its log does not.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Recalled {
+    pub refusal: Option<crate::Refused>,
+    pub welcome: Option<(keys::WallTime, ServerId)>,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Read {

@@ -9,7 +9,7 @@ use directory::ServerId;
 use keys::WallTime;
 use wire::SessionId;
 
-use crate::{Dropped, Refused};
+use crate::{Dropped, Refused, shard::read::Recalled};
 
 /// About as many as a shard of the full fleet has sessions: 96 KiB for each kind, taken only at its first use.
 const SLOTS: usize = 4096;
@@ -23,13 +23,6 @@ pub(crate) struct Refusals {
     refusals: Slots<Refused>,
     /// Apart, so that a fleet's handshakes push out no refusal.
     welcomes: Slots<(WallTime, ServerId)>,
-}
-
-/// What a leader remembers of one session, and its log does not.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Recalled {
-    pub refusal: Option<Refused>,
-    pub welcome: Option<(WallTime, ServerId)>,
 }
 
 impl Refusals {
