@@ -45,7 +45,12 @@ So 370 tests got fewer than 30. Of 10,539 runs, 301 failed, in 43 tests. A 44th 
 | Two in `full_disks` | The log gives no room back after the disk has been resized | They resize it again |
 | Six in `splits`, two in `given_up`, and one in `confirmations` | A child has other servers or another leader than its parent, and a vehicle | They look for a seed |
 
-`upgrades::a_group_heals_unaided_...` failed on 5 of 10, with the control group unrepaired. It was rewritten for version 4 before we traced it.
+`upgrades::a_group_heals_unaided_...` failed on 5 of 10, with the control group unrepaired. It was rewritten for version 4 before we traced it, and now passes on 20 of 20.
+
+## Afterwards
+
+The 34 tests above, other than that of bug 3100, then passed all of their 685 runs, with up to 30 shifts or 45 s each.
+With its bug planted again, `history::an_unsafe_recovery_gives_up_no_report_...` failed on 8 seeds of 8. We planted no bug for the other tests that we changed.
 
 ## Bounds that are missed
 
