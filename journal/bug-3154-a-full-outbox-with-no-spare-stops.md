@@ -1,11 +1,20 @@
-# Bug 3154: a full outbox with no spare stops if a sector dies
+# Bug 3154: a full outbox with no spare stopped if a sector died
 
-Status: open. It loses nothing, and each ack gives `WRENFIELD_FLASH_FAILED`.
+Status: fixed. It lost nothing, and each ack gave `WRENFIELD_FLASH_FAILED`.
 
 [The last checkpoint is never erased](unknown-is-not-gone.md). So if the other's sector dies while all the rest hold reports, the outbox has only the room that is left in one sector. Release 0.3.0 wrote over it, and risked bug 3007.
 
 It was known of four sectors. An outbox that an earlier release filled has no spare either, until it has delivered. A tester took 1,700 lives from earlier releases' C libraries to this one, and two stopped so. Both had five sectors, and had yet to deliver a report.
 
-**No fix has been built.** The lead is to deliver from RAM, with no checkpoint, until a sector is free. A power cut would then repeat reports.
+**The fix.** Such an outbox is *cramped*, and sends with its position in RAM until acks have freed a sector. That it is cramped can be read from the flash, so a boot knows that any report may have been sent. If it has no position it assumes the session's start, and the hash says how many were saved. A session that began elsewhere renumbers it.
 
-**Test.** `known_issue_3154_so_it_does_for_good_with_no_spare` is expected to fail.
+| Option | Why not |
+|---|---|
+| Let every failed checkpoint go on in RAM | A boot could not tell, and would take a welcome's position and repeat reports in silence. Urgent reports also rely on a checkpoint being durable |
+| Give up a destroyed report in RAM too | After a boot the hole would be back, and the group's count would be out by one. So that second fault still stops it, with an error at each ack |
+
+The first try renumbered after a reboot, since a boot took the reports of the last one for unsent.
+
+**Room.** The hard-float example overflowed its 128 KiB by 104 bytes. Compiling the vehicle crate alone for least size made that 2,056. Compiling the C library so as well saved 11 KB, but overflowed the stack. Less inlining made the room.
+
+**Tests.** `a_full_flash_with_no_room_for_a_checkpoint_delivers_once_though_it_reboots` and `a_power_cut_as_it_makes_room_loses_no_report_and_repeats_none_in_silence`. They replace an expected failure that asked for 30 checkpoints with no ack between, which only erasing the last could give.

@@ -1,15 +1,22 @@
 # Bug 3155: a vehicle that cannot read its reports believes a clone's count
 
-Status: open. Found by a tester who judged the limits of [the design](unknown-is-not-gone.md).
+Status: fixed for a silent chip. It is open for a destroyed report, but no longer silent. Found by a tester who judged the limits of [the design](unknown-is-not-gone.md).
 
-A clone saves some reports of its own. The vehicle's ordinary chip is then silent for 30 s while an urgent report waits. The vehicle takes the group's count for its own reports, and erases them unsaved, with no renumbering. A destroyed report has always had the same effect.
+A clone saves some reports of its own. The vehicle's ordinary chip is then silent for 30 s while an urgent report waits. The vehicle took the group's count for its own reports, and erased them unsaved, with no renumbering. A destroyed report has always had the same effect.
 
-**No fix has been built.**
+**The fix.** The vehicle takes the group's position and erases nothing. It stores a *claim* in the urgent outbox: the two positions, and where the reports between them begin. Urgent reports go on, and ordinary ones wait. Once the chip answers, the hash bears the claim out and they are erased, or else the vehicle is renumbered.
 
 | Option | Why not |
 |---|---|
 | Wait for the chip | One lost ack and a chip that a crash has broken would hold back the alarm for good. That takes no clone |
-| Renumber | It takes a write to that chip, and repeats reports whenever there is no clone |
-| Keep the position, and check it once the chip answers | This is the lead. It must outlast boots and further urgent reports, and the example has 184 bytes of flash left |
+| Renumber | It repeats reports whenever there is no clone |
+| Send the alarm from the group's position, and account for it later | It needs no state, but a second alarm would wait for the chip |
+| Keep the claim in RAM | A chip that misreads may still take a checkpoint, and a boot would then have lost the position to hash from |
 
-**Test.** `known_issue_3155_nor_are_they_erased_if_a_clone_has_saved_as_many` is expected to fail.
+It cost about 2.5 KB of the example's flash. No longer inlining seven small functions gave back 5 KB.
+
+**A destroyed report cannot be checked.** The group has only a running hash, and the lost bytes are in it. After a boot, a lost ack and a clone then look alike. To doubt the count would repeat a window of reports for every such hole, and to store each packet's end would cost every sound vehicle a write a packet. So the count is believed, and `unchecked_reports` says for how many, until the next boot.
+
+**Also left.** A silent chip's reports are still erased by count if [a welcome stands in for the ack](../crates/protocol/vehicle/src/vehicle/late.rs), which takes a round trip over 10 s, or if the clone stops exactly at an earlier place of the urgent report.
+
+**Tests.** `a_silent_chips_reports_are_erased_only_if_they_prove_to_be_the_ones_that_were_saved` and `reports_that_are_erased_on_the_groups_count_alone_are_counted`. `known_issue_3155_nor_are_those_around_a_destroyed_report` is expected to fail.

@@ -30,7 +30,7 @@ The random lives in `tests/flash/lives.rs` had no urgent reports, so they were g
 
 **An inbox stakes only its exposed slots, ever.** Its proof is the record's complement and then the record, so each bit of the slot has read both ways. Two slots are never staked. They are refused while they show no record, and are then as safe as three.
 
-**No unknown stops the vehicle for good.** It is tried again at each retry. After 30 s, a chip that holds back the other outbox's reports is counted across, or set aside. Nothing of it is given up.
+**No unknown stops the vehicle for good.** It is tried again at each retry. After 30 s, a chip that holds back the other outbox's reports is counted across, or set aside. Nothing of it is given up, and [the count is checked later](bug-3155-a-silent-chip-believes-a-clones-count.md).
 
 ## What lost
 

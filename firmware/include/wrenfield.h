@@ -163,6 +163,9 @@ typedef struct {
     uint32_t corrected_reads; /* since wrenfield_init; one wrong bit in a record costs nothing */
     uint32_t failed_writes;   /* and erasures, since wrenfield_init; another sector is then used */
     uint32_t renumberings;    /* in the flash's whole life; a power cut may take WRENFIELD_RENUMBERED */
+    /* Since wrenfield_init: erased on the group's count alone, since one of them was destroyed. They are saved,
+     * unless another device has used these credentials. */
+    uint32_t unchecked_reports;
 } wrenfield_damage;
 
 wrenfield_damage wrenfield_flash_damage(const wrenfield_vehicle *vehicle);

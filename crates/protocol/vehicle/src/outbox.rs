@@ -66,7 +66,7 @@ pub trait Outbox {
     }
 
     /// How many reports have left it in its whole life, if it keeps count. With that, an urgent outbox can store
-    /// the position while this one takes no write.
+    /// the position while this one takes no write. One that keeps count must keep its [clock](Outbox::save_clock) too.
     fn released(&self) -> Option<u64> {
         None
     }
@@ -77,11 +77,22 @@ pub trait Outbox {
         self.len()
     }
 
+    /// How many reports, from the front, may have been sent before it was opened.
+    fn may_have_sent(&self) -> usize {
+        self.countable()
+    }
+
     /// Where the session stood before the front report. `None` until a server has said.
     fn position(&self) -> Option<Position>;
 
     /// Numbers the reports from `position`, which makes them all countable. It must be durable before this returns.
     fn number_from(&mut self, position: Position) -> Result<(), Self::Error>;
+
+    /// The same, before ordinary reports are sent. Storage that has no room for the position until some have been
+    /// released may keep it in memory, if a boot would then have a position to compare with the group's.
+    fn number_to_send(&mut self, position: Position) -> Result<(), Self::Error> {
+        self.number_from(position)
+    }
 
     /// Erases `count` reports from the front, which took the session to `position`. A power cut may
     /// undo this, if it undoes both halves: the next ack then releases them again.

@@ -149,6 +149,21 @@ impl Checkpoints {
         mirrors.all(|it| Some(it.serial) < self.serial_of(1) || records.is_stake(it.end.sector))
     }
 
+    /// Whether the latest has one copy, which leaves no room for another, and at most one sector that could take that.
+    /// It goes only by what the flash shows, so every boot finds the same until a checkpoint is written.
+    #[inline(never)] // Firmware has room for one copy, and not for one for each caller.
+    pub fn are_cramped(&self, records: &Records<impl Flash>) -> bool {
+        let (Some(latest), Some(front)) = (self.mirrors[1], self.durable_front) else {
+            return false;
+        };
+        let is_free = |it: &u32| *it != latest.end.sector && !records.has_reports_from(front, *it);
+        self.serial_of(0) < self.serial_of(1)
+            && !(records.has_room(latest.end, BYTES + Clock::BYTES)
+                && records.tail(latest.end) == Tail::Erased)
+            && (0..records.geometry.sectors).filter(is_free).count() <= 1
+            && latest.can_be_read(records)
+    }
+
     /// Gives a sector, if one is free, to a mirror that has been lost or has taken the spare. `checkpoint` must be the latest.
     pub fn replace_lost_mirror(
         &mut self,

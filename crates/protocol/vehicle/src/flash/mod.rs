@@ -27,6 +27,7 @@ mod stakes;
 use core::cell::Cell;
 
 use checkpoint::{Checkpoint, Checkpoints, NO_DOUBT};
+pub(crate) use checkpoint::{POSITION_BYTES, position_bytes, position_in};
 #[cfg(feature = "std")]
 pub(crate) use record::OVERHEAD_BYTES;
 use record::{Buffer, DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Written};
@@ -122,6 +123,9 @@ pub struct Damage {
     pub failed_writes: u32,
     /// How often it has been [renumbered](crate::Renumbered), in its whole life. A power cut may take the event.
     pub renumberings: u32,
+    /// Since it was opened: reports that were erased on the group's count alone, since one of them was destroyed.
+    /// They are saved, unless another device has used these credentials.
+    pub unchecked_reports: u32,
 }
 
 /// An [`Outbox`] on a range of raw [`Flash`].
@@ -139,6 +143,11 @@ pub struct FlashOutbox<F> {
     is_head_erased: bool,
     /// Nothing has been pushed since it was opened, so `back` is still what the scan made of the flash.
     is_back_a_guess: bool,
+    /// There was no room to store the position in `state`.
+    is_position_unsaved: bool,
+    /// The serial of the last report that was proven lost.
+    last_hole: u64,
+    unchecked_reports: u32,
     /// The ring has no report that is held before this.
     front_hint: Place,
     /// Where the last report to be read was, since the next is usually just after it.
@@ -171,6 +180,9 @@ impl<F: Flash> FlashOutbox<F> {
             head: scan.head,
             is_head_erased: scan.is_head_erased,
             is_back_a_guess: true,
+            is_position_unsaved: false,
+            last_hole: u64::MAX,
+            unchecked_reports: 0,
             front_hint: scan.front_hint,
             cursor: Cell::new((scan.state.front, scan.front_hint)),
         };
@@ -189,6 +201,7 @@ impl<F: Flash> FlashOutbox<F> {
             corrected_reads: self.records.corrected_reads.get(),
             failed_writes: self.records.failed_writes,
             renumberings: self.state.renumberings,
+            unchecked_reports: self.unchecked_reports,
         }
     }
 
@@ -326,12 +339,22 @@ impl<F: Flash> FlashOutbox<F> {
         let (in_use, ring) = (self.kept_from_mirrors(&state), self.in_use());
         self.checkpoints
             .save(&state, in_use, ring, &mut self.records)
-            .map(|()| self.state = state)
+            .map(|()| (self.state, self.is_position_unsaved) = (state, false))
     }
 
     /// For a checkpoint without which no report can leave. The second try outlasts a spell of misreads that ended during the first.
     fn save_to_deliver(&mut self, state: Checkpoint) -> Result<(), FlashError> {
         self.save(state).or_else(|_| self.save(state))
+    }
+
+    fn numbered_from(&self, position: Position) -> Checkpoint {
+        let is_another = self.state.position.is_some_and(|it| it != position);
+        Checkpoint {
+            position: Some(position),
+            renumberings: self.state.renumberings.saturating_add(is_another.into()),
+            doubtful_from: NO_DOUBT,
+            ..self.state
+        }
     }
 
     fn kept_from_mirrors(&self, state: &Checkpoint) -> Option<Span> {
@@ -427,7 +450,11 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         if !self.checkpoints.can_be_read(&self.records) {
             self.save(self.state).map_err(|_| FlashError::Unsteady)?;
         }
-        Ok(self.with_report(index, read).into())
+        let found = self.with_report(index, read);
+        if found.is_none() {
+            self.last_hole = self.state.front + index as u64;
+        }
+        Ok(found.into())
     }
 
     /// It takes one pass, since to ask for each report would search the whole flash for each hole.
@@ -482,24 +509,38 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
             .saturating_sub(self.state.front) as usize
     }
 
+    fn may_have_sent(&self) -> usize {
+        match self.checkpoints.are_cramped(&self.records) {
+            true => self.len(),
+            false => self.countable(),
+        }
+    }
+
     fn position(&self) -> Option<Position> {
         self.state.position
     }
 
     fn number_from(&mut self, position: Position) -> Result<(), FlashError> {
-        let is_another = self.state.position.is_some_and(|it| it != position);
-        self.save_to_deliver(Checkpoint {
-            position: Some(position),
-            renumberings: self.state.renumberings.saturating_add(is_another.into()),
-            doubtful_from: NO_DOUBT,
-            ..self.state
-        })
+        self.save_to_deliver(self.numbered_from(position))
+    }
+
+    fn number_to_send(&mut self, position: Position) -> Result<(), FlashError> {
+        let saved = self.number_from(position);
+        if saved.is_err() && self.checkpoints.are_cramped(&self.records) {
+            // Only an ack can free a sector, since the last checkpoint is never erased.
+            (self.state, self.is_position_unsaved) = (self.numbered_from(position), true);
+            return Ok(());
+        }
+        saved
     }
 
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
+        if (self.state.front..self.state.front + count as u64).contains(&self.last_hole) {
+            self.unchecked_reports = self.unchecked_reports.saturating_add(count as u32);
+        }
         self.state.front += count as u64;
         self.state.position = Some(position);
-        if self.state.doubtful_from != NO_DOUBT {
+        if self.state.doubtful_from != NO_DOUBT || self.is_position_unsaved {
             // If this fails, it is tried again before any of those reports is sent.
             let _ = self.save(Checkpoint {
                 doubtful_from: NO_DOUBT,
@@ -508,7 +549,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         }
         if self.is_empty() {
             // The mark spares a round trip after a reboot. Nothing else depends on it.
-            let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position));
+            let _ = self.append(Kind::Mark, &position_bytes(position));
         }
         self.find_front();
         Ok(())

@@ -64,6 +64,11 @@ impl Scan {
         };
         scan.find_head(records);
         scan.find_front(records);
+        // An earlier boot may have sent reports with no room to store their position.
+        if scan.state.position.is_none() && scan.checkpoints.are_cramped(records) {
+            scan.state.position = Some(Position::default());
+            scan.state.doubtful_from = scan.state.front;
+        }
         Ok(scan)
     }
 

@@ -16,8 +16,8 @@ use crate::{
     Reading::{self, Found, Lost},
 };
 
-/// One outbox's dead flash must not stop the other's reports. So what has not answered for this long is counted across
-/// as a hole is. It is never given up.
+/// One outbox's dead flash must not stop the other's reports. So what has not answered for this long is counted across,
+/// under a [claim](super::claim). It is never given up.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) enum Account {
@@ -124,10 +124,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     fn patiently<T>(&self, read: Result<Reading<T>, O::Error>) -> Result<Reading<T>, O::Error> {
-        let is_spent = (self.urgent.as_ref()).is_some_and(|it| it.patience == Patience::Spent);
         match read {
-            Err(_) if is_spent && self.has_urgent() => Ok(Lost),
+            Err(_) if self.is_out_of_patience() => Ok(Lost),
             read => read,
         }
+    }
+
+    pub(super) fn is_out_of_patience(&self) -> bool {
+        self.has_urgent() && (self.urgent.as_ref()).is_some_and(|it| it.patience == Patience::Spent)
     }
 }

@@ -93,7 +93,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     ) -> Result<bool, O::Error> {
         let (position, urgent_before) = (grant.position, self.urgent_reports());
         self.begin_at(position)?;
-        let Some(released) = self.release_up_to(position)? else {
+        let Some(released) = self.release_up_to(position, false)? else {
             return Ok(false);
         };
         (acked.released, acked.was_urgent) = (released, self.urgent_reports() < urgent_before);

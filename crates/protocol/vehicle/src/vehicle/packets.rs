@@ -159,7 +159,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         {
             // These were pushed after a boot. Once they are sent, the group's count is of them.
             // Until that is stored they must wait, or a hole would have some saved twice.
-            if self.outbox.number_from(position).is_err() {
+            if self.outbox.number_to_send(position).is_err() {
                 self.close(now);
                 return None;
             }
@@ -340,7 +340,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                         || self.has_urgent() && end.next >= newer_from;
                     (end.next < self.sent_end || !is_newer).then(|| take(end, it, made))
                 };
-                match self.outbox.with_dated_report(index, take_if_ahead) {
+                let read = || self.outbox.with_dated_report(index, take_if_ahead);
+                match (!self.has_claim()).then(read).flatten() {
                     Some(Some(Some(taken))) => (end, last_made) = taken,
                     Some(Some(None)) => return None,
                     Some(None) => break,

@@ -38,11 +38,14 @@ pub(super) struct Urgent<O> {
     /// The front report's place could not be stored, so it goes only where no hole can hide it: first of all.
     pub goes_alone: bool,
     pub patience: Patience,
+    /// It stores a [claim](super::claim) that has yet to be checked.
+    pub has_claim: bool,
     /// Its flash has long not answered, and no packet can save its front report, so the others go on until then.
     pub set_aside_until: Option<Duration>,
 }
 
 impl<O: Outbox> Urgent<O> {
+    #[inline(never)] // Firmware has room for one copy.
     fn store(&mut self, note: Note) -> Result<(), O::Error> {
         let note = match note {
             Note::Waiting(it) => Note::Waiting(it.beside(self.outbox.len())),
@@ -56,6 +59,7 @@ impl<O: Outbox> Urgent<O> {
         self.outbox.position().map(Note::from)
     }
 
+    #[inline(never)] // Firmware has room for one copy.
     pub fn waiting(&self) -> Waiting {
         match self.note() {
             Some(Note::Waiting(it)) => it,
@@ -125,6 +129,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             is_kept: false,
             goes_alone: false,
             patience: Patience::Whole,
+            has_claim: false,
             set_aside_until: None,
         };
         // This storage was once an ordinary outbox.
@@ -153,6 +158,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
         let saved_at = urgent.saved_at();
         self.urgent = Some(boxed(urgent));
+        self.resume_claim()?;
         if let Some(end) = saved_at {
             self.times.newer = match footnote.filter(|it| it.end == end) {
                 Some(it) => self.end_once_released(end).saturating_sub(it.newer_from) as u32,
@@ -196,7 +202,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// Takes the ordinary outbox on to the last urgent report, if it could not store that it had got there.
-    fn catch_up_with(&mut self, Footnote { end, released, .. }: Footnote) -> Result<(), O::Error> {
+    pub(super) fn catch_up_with(
+        &mut self,
+        Footnote { end, released, .. }: Footnote,
+    ) -> Result<(), O::Error> {
         let count = released
             .zip(self.outbox.released())
             .and_then(|(then, now)| then.checked_sub(now));
@@ -376,10 +385,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.urgent.take().map(|it| it.outbox)
     }
 
+    #[inline(never)] // Firmware has room for one copy.
     pub(super) fn urgent_reports(&self) -> usize {
         (self.urgent.as_ref()).map_or(0, |it| it.outbox.len() - usize::from(it.is_kept))
     }
 
+    #[inline(never)] // Firmware has room for one copy.
     pub(super) fn has_urgent(&self) -> bool {
         self.urgent_reports() > 0 && self.urgent_due_at().is_none()
     }

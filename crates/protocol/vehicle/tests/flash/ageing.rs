@@ -297,12 +297,6 @@ fn a_full_flash_still_takes_checkpoints_when_the_sector_of_either_dies() {
     kill_a_mirror(4, 3);
 }
 
-#[test]
-#[should_panic = "it has no room"]
-fn known_issue_3154_so_it_does_for_good_with_no_spare() {
-    kill_a_mirror(4, 30);
-}
-
 /// Bug 2240.
 #[test]
 fn a_chip_that_misreads_only_some_bits_from_a_boot_loses_no_report() {
