@@ -77,7 +77,7 @@ The diffs of the tests were read, and not the tables above. These assertions abo
 | That the later copy's erased reports do not come back, in `too-low` and `second_restore_undoes_erasure`. Today's restore follows the store's history, so their queries could not fail | Its left-behind file must have none of them |
 | That an erasure which today's servers make for a lost site is repeated in a store that they then move to | `restore_drops_a_lost_sites_erasures moved` |
 | The 409 for an erasure with no date that would leave a result. It went with 0.2.0's command, though any caller of the API can get it | `mailboxes/second_erasure_takes_a_result` |
-| Bug 455, from a child that has no spans to the refused query | `released/lost_span_outlives_old_splits`, on disks that 0.1.0 recovered and split. A first version passed with the rule taken out, since its van had reported again. It fails with a parked one |
+| Bug 455, from a child that has no spans to the refused query | `released/lost_span_outlives_old_splits`, on disks that 0.1.0 recovered and split. A first version passed with the rule taken out, since its van had reported again. With a parked one it failed anyway, which was [bug 3170](bug-3170-an-old-child-asked-no-parent.md) |
 | That a running follower survives new records. Its wait had become one for a status | It must give a report that comes after them |
 | That a new feature of tickets waits for the finalisation | A spot check of P233, from version 3 |
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use directory::Piece;
+use directory::{Directory, GroupVersion, Piece};
 use keys::GroupTime;
 use wire::{SessionId, ShardId};
 
@@ -36,13 +36,16 @@ pub(super) fn seek(
     }: Seek,
     index: &Index,
     feed: &Feed,
+    directory: &Directory,
 ) -> Sought {
     let Feed {
         state, memtable, ..
     } = *feed;
     let (session, timeline) = (index.session(id).unwrap_or_default(), &state.timeline);
     let (end, inherited) = (session.position.next, index.inherited(id, memtable));
-    if let Some(parent) = state.parent_with_lost_spans(from..until) {
+    let has_recovered =
+        directory.founded_on() == GroupVersion::V1 && directory.layout.unsafe_recoveries.count > 0;
+    if let Some(parent) = state.parent_with_lost_spans(from..until, has_recovered) {
         return Sought::InParent(parent);
     } else if from > until || from > session.heard_by() {
         return Sought::At(end);

@@ -215,7 +215,7 @@ impl Reads {
         if let Some(gap) = (feed.state).lost_in_a_recovery(seek.session, seek.from..seek.until) {
             return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
         }
-        match seek::seek(seek, index, feed) {
+        match seek::seek(seek, index, feed, cx.directory()) {
             Sought::At(first) => {
                 let span = seek::span(seek, first, feed.state);
                 self.answer(read, Ok(Answer::Span(span)), rpc)

@@ -207,10 +207,16 @@ impl State {
 
     /// A child that was split off on group version 1 was not handed the spans of its parent's unsafe recoveries, and
     /// nothing records that. So once there has been a recovery, a query of its ancestors' positions asks them too.
-    pub fn parent_with_lost_spans(&self, positions: Range<GroupTime>) -> Option<ShardId> {
+    ///
+    /// Such a child may have no cut of its own, so the caller says if a group that began on that version `has_recovered`.
+    pub fn parent_with_lost_spans(
+        &self,
+        positions: Range<GroupTime>,
+        has_recovered: bool,
+    ) -> Option<ShardId> {
         let may_have_some = positions.start < positions.end.min(self.inherited_until)
             && !self.timeline.has_expired_any()
-            && self.manifest.cuts.iter().any(|it| it.recovery > 0);
+            && (has_recovered || self.manifest.cuts.iter().any(|it| it.recovery > 0));
         self.stage.parent().filter(|_| may_have_some)
     }
 
@@ -436,14 +442,14 @@ mod tests {
             bucket: directory::Bucket::whole(van.prefix()),
             parent: Some(ShardId(0)),
         };
-        assert_eq!(child.parent_with_lost_spans(between(150, 160)), None);
+        assert_eq!(child.parent_with_lost_spans(between(150, 160), false), None);
 
         child.manifest = parent.manifest.clone();
         assert_eq!(
-            child.parent_with_lost_spans(between(150, 160)),
+            child.parent_with_lost_spans(between(150, 160), false),
             Some(ShardId(0))
         );
-        assert_eq!(child.parent_with_lost_spans(between(300, 400)), None);
+        assert_eq!(child.parent_with_lost_spans(between(300, 400), false), None);
         let is_lost = |from| (parent.lost_in_a_recovery(van, between(from, from + 10))).is_some();
         assert_eq!([50, 150, 250].map(is_lost), [false, true, false]);
     }
