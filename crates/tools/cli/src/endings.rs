@@ -7,7 +7,8 @@ use std::{
 
 use api::{Client, Ending, ListedEndings, Progress, PublicDirectory, endings::Entry};
 use authority::EndingList;
-use directory::{GroupVersion, Layout, LogId, Phase};
+use directory::{Erasure, GroupVersion, Layout, LogId, Phase};
+use keys::GroupTime;
 use wire::{SessionId, ShardId};
 
 use crate::{group::Group, text};
@@ -76,6 +77,7 @@ pub fn shards_concerned(
 /// recovery, whose numbers have been given out again, and those of a shard that is given up.
 pub fn check_the_rest(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Result<()> {
     let (layout, mut steps) = (group.ask(Client::directory)?.layout, BTreeSet::new());
+    let mut in_doubt = BTreeSet::new();
     for listed in endings {
         let (key, session) = (&listed.key, listed.key.session);
         let Some(shard) = layout.shard_of(session) else {
@@ -98,15 +100,43 @@ pub fn check_the_rest(group: &mut Group, endings: &[Ending], recovery: u8) -> an
         let asked_at = |it: &Ending| it.erased.map(|it| it.erasure.first_asked_at());
         if asked_at(&now) < asked_at(listed) {
             steps.insert(format!("`erase {name}`"));
+        } else if (is_given_up || now.recovery != listed.recovery) && may_hide(&now, listed) {
+            in_doubt.insert(format!("`erase {name}`"));
         }
     }
+    let mut faults = Vec::new();
+    if !steps.is_empty() {
+        faults.push(format!(
+            "some endings in the list are NOT in force, since an earlier recovery lacked them or their shard is given up. \
+             Repeat {}, which will also end what has come since",
+            text::list(&steps)
+        ));
+    }
+    if !in_doubt.is_empty() {
+        faults.push(format!(
+            "some erasures in the list may not be in force, since a later one that takes less hides them. See what those \
+             vehicles have left, and if need be repeat {}, which will also erase what has come since",
+            text::list(&in_doubt)
+        ));
+    }
     anyhow::ensure!(
-        steps.is_empty(),
-        "the recovery is done, but some endings in the list are NOT in force, since an earlier recovery lacked them or \
-         their shard is given up. Repeat {}, which will also end what has come since",
-        text::list(&steps)
+        faults.is_empty(),
+        "the recovery is done, but {}",
+        faults.join(". Also, ")
     );
     Ok(())
+}
+
+/// A shard tells only of its latest erasure. One that came later, and was for only a part, says nothing of the rest.
+fn may_hide(now: &Ending, listed: &Ending) -> bool {
+    let Some((now, listed)) = now.erased.zip(listed.erased) else {
+        return false;
+    };
+    let (later, listed) = (now.erasure, listed.erasure);
+    let is_for_all = now.is_whole || later.asked.all_before > GroupTime(0);
+    let takes_less = later.below.max(later.asked.below) < listed.below
+        || later.mail_before.max(Erasure::NO_MAIL_ANEW) < listed.mail_before;
+    later.first_asked_at() > listed.first_asked_at() && !is_for_all && takes_less
 }
 
 /// What each waiting shard has yet to be given.

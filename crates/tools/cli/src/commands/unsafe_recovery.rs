@@ -153,9 +153,12 @@ impl UnsafeRecovery {
         );
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
-             go on only if they cannot be brought back with their disks.{given_up}{forgotten}",
+             go on only if they cannot be brought back with their disks.\nIt also undoes any revocation, new key or \
+             erasure that only they have, unless a backup or {} has it too. That file lacks those of the API, of workshops \
+             and from before the upgrade was finalised, but for any that `wrenfield confirm` added.{given_up}{forgotten}",
             text::list(lost),
-            text::logs(at_stake)
+            text::logs(at_stake),
+            paths.endings().file.display()
         ))?;
         // The answer may have been long in coming.
         check()?;
