@@ -1,6 +1,10 @@
 # Bug 2045: misreads from a boot through one push erased the whole outbox
 
-Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports out of the staked sectors. It is open for those that an earlier release left there, and `known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake` is expected to fail. The rest of this entry is from before that.
+Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports out of the staked sectors. It is open for those that an earlier release left there, and `known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake` is expected to fail.
+
+That remainder cannot be avoided. A chip that reads as erased throughout gives the readings of a new one, only a write tells them apart, and earlier releases may have used any sector. It is no longer silent, if the chip took the test's pattern. A boot that finds that beside an earlier release's checkpoint counts one more report as lost, until a checkpoint of this release has stored the count. It is one too many if the stakes held none of the newest. The test is `that_loss_is_made_known_though_they_were_the_newest`.
+
+The rest of this entry is from before that design.
 
 A chip that misreads throughout `open` looks blank, or like junk. The first checkpoint then erased one sector after another, as each failed to read back.
 

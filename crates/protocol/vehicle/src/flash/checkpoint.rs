@@ -149,6 +149,10 @@ impl Checkpoints {
         mirrors.all(|it| Some(it.serial) < self.serial_of(1) || records.is_stake(it.end.sector))
     }
 
+    pub fn is_single(&self) -> bool {
+        self.serial_of(0) < self.serial_of(1)
+    }
+
     /// Whether the latest has one copy, which leaves no room for another, and at most one sector that could take that.
     /// It goes only by what the flash shows, so every boot finds the same until a checkpoint is written.
     #[inline(never)] // Firmware has room for one copy, and not for one for each caller.
@@ -157,7 +161,7 @@ impl Checkpoints {
             return false;
         };
         let is_free = |it: &u32| *it != latest.end.sector && !records.has_reports_from(front, *it);
-        self.serial_of(0) < self.serial_of(1)
+        self.is_single()
             && !(records.has_room(latest.end, BYTES + Clock::BYTES)
                 && records.tail(latest.end) == Tail::Erased)
             && (0..records.geometry.sectors).filter(is_free).count() <= 1

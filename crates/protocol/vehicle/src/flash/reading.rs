@@ -9,6 +9,7 @@ const MAX_SCANS: usize = 6;
 /// About as long as a checkpoint. Eight fill the least sector.
 const PATTERN_BYTES: usize = 256;
 const PATTERNS: u32 = 8;
+const FIRST_SEED: u32 = 41;
 
 /// Has `read` fill `bytes`, which end in a checksum of `N`. Says whether a bit was wrong, or gives `None` for worse.
 pub fn checked<const N: usize>(
@@ -43,6 +44,14 @@ pub fn fill_with_pattern(bytes: &mut [u8], seed: u8) {
     }
 }
 
+/// Whether the sector at `address` begins as [`answers`] leaves it.
+pub fn was_tested(flash: &impl Flash, address: u32) -> bool {
+    let (mut found, mut pattern) = ([0; 32], [0; 32]);
+    flash.read(address, &mut found);
+    fill_with_pattern(&mut pattern, FIRST_SEED as u8);
+    found == pattern
+}
+
 /// Erases the sector at `address`, and says whether the chip reads well enough to show a record that it holds elsewhere.
 ///
 /// Worn cells spoil only their own places, and always alike. A fault of the bus spoils every place, or each read in its own
@@ -52,7 +61,7 @@ pub fn answers(flash: &mut impl Flash, address: u32) -> bool {
     let pattern = |nth: u32| {
         let mut bytes = [0; PATTERN_BYTES];
         // Every other is the complement of the last, so that one passes a bad bit line.
-        let (seed, flipped) = (41 + 37 * (nth / 2), [0, 0xff][nth as usize % 2]);
+        let (seed, flipped) = (FIRST_SEED + 37 * (nth / 2), [0, 0xff][nth as usize % 2]);
         fill_with_pattern(&mut bytes, seed as u8);
         (bytes.iter_mut()).for_each(|it| *it ^= flipped);
         bytes

@@ -64,8 +64,18 @@ impl Scan {
         };
         scan.find_head(records);
         scan.find_front(records);
-        // An earlier boot may have sent reports with no room to store their position.
-        if scan.state.position.is_none() && scan.checkpoints.are_cramped(records) {
+        // A boot that misread has erased a stake, where an earlier release may have left its newest reports.
+        if saved.is_some() && !checkpoints.are_current && records.shows_a_proof() {
+            scan.state.lost_reports = scan.state.lost_reports.saturating_add(1);
+        }
+        // Reports may have been sent with no room to store their position, or a proof may have erased the only copy of it.
+        let may_be_stale = || {
+            !records.has_spare()
+                && scan.back > scan.state.front
+                && checkpoints.is_single()
+                && records.shows_a_proof()
+        };
+        if scan.state.position.is_none() && (checkpoints.are_cramped(records) || may_be_stale()) {
             scan.state.position = Some(Position::default());
             scan.state.doubtful_from = scan.state.front;
         }

@@ -24,6 +24,12 @@ impl<F: Flash> Records<F> {
         self.geometry.sectors > 4
     }
 
+    /// Whether a stake has been erased for a proof, and not used since.
+    pub fn shows_a_proof(&self) -> bool {
+        let mut stakes = self.stakes().into_iter().flatten();
+        stakes.any(|it| reading::was_tested(&self.flash, it * self.geometry.sector_bytes))
+    }
+
     fn stakes(&self) -> [Option<u32>; 2] {
         let has_two = self.geometry.sectors >= SECTORS_FOR_TWO && self.flash.can_misread();
         [Some(0), has_two.then_some(self.geometry.sectors / 2)]

@@ -225,6 +225,33 @@ fn known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake
     assert!(found == Contents::of(&outbox), "reports were erased");
 }
 
+#[test]
+fn that_loss_is_made_known_though_they_were_the_newest() {
+    let mut chip = Chip::new(16, 8);
+    chip.is_trusted = true;
+    let (mut outbox, shared) = chip.boot();
+    while shared.0.borrow().bytes[8 * 2048] != 3 {
+        outbox.push(&report(outbox.len())).unwrap();
+    }
+    let mut chip = shared.copy();
+    chip.is_trusted = false;
+    chip.date_back();
+    chip.wipe(0..2048, 0xff);
+    assert_eq!(chip.boot().0.damage().lost_reports, 0, "the control");
+
+    let shared = chip.powered();
+    shared.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, 0xff));
+    assert!(FlashOutbox::open(shared.clone(), &OWNER).is_err());
+    let mut chip = shared.copy();
+    for _ in 0..3 {
+        let (mut after, shared) = chip.boot();
+        assert!(after.len() < outbox.len());
+        assert_eq!(after.damage().lost_reports, 1);
+        after.number_from(Position::default()).unwrap();
+        chip = shared.copy();
+    }
+}
+
 fn cut_the_power_and_then_misread(sectors: u32) {
     let at = |next| Position {
         next,

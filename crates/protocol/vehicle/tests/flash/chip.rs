@@ -134,6 +134,23 @@ impl Chip {
             .unwrap()
     }
 
+    /// Gives every checkpoint the version that earlier releases wrote.
+    pub fn date_back(&mut self) {
+        let crc = crc::Crc::<u64>::new(&crc::CRC_64_XZ);
+        for sector in (0..self.bytes.len()).step_by(2048) {
+            let mut at = sector;
+            while at < sector + 2048 && self.bytes[at] == 4 {
+                let header = u64::from_be_bytes(*self.bytes[at..].first_chunk().unwrap());
+                let body = at + 12..at + 12 + usize::from((header >> 40) as u16);
+                self.bytes[body.start] = 6;
+                let salt = (header << 32 | body.start as u64).to_le_bytes();
+                let sum = crc.checksum(&[&salt, &self.bytes[body.clone()]].concat());
+                self.bytes[body.end..][..8].copy_from_slice(&sum.to_le_bytes());
+                at = (body.end + 8).next_multiple_of(self.geometry.write_bytes as usize);
+            }
+        }
+    }
+
     /// With 0xff, it is as if they had never been written.
     pub fn wipe(&mut self, range: Range<usize>, byte: u8) {
         self.bytes[range.clone()].fill(byte);
