@@ -52,6 +52,23 @@ So 370 tests got fewer than 30. Of 10,539 runs, 301 failed, in 43 tests. A 44th 
 The 34 tests above, other than that of bug 3100, then passed all of their 685 runs, with up to 30 shifts or 45 s each.
 With its bug planted again, `history::an_unsafe_recovery_gives_up_no_report_...` failed on 8 seeds of 8. We planted no bug for the other tests that we changed.
 
+## An independent check
+
+A model that wrote none of these edits compared each with the test that it replaced.
+
+| Edit | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `history::an_unsafe_recovery_gives_up_no_report_...` | Yes. Run again, it failed on 2 shifts of 17. Each time the session had logged two reports beyond its last ack, and the server's hash was exactly the expected one, spoilt once. So no byte was wrong | For its own bug, yes: the assertion is unchanged. But no report is now under way at the loss, and no backlog waits at the recovery. `held_reports` covers a held report that is given up, and the audit's `unsafe-recovery` timeline a loss under load |
+| `failover::a_report_that_was_forwarded_...` | Yes. The protocol lets an ack say that all was saved already, and the promise is at most once | For what its name says, yes. The vehicles are still offline, the bound is still 1.5 s, and each ack is checked against the disks. It no longer notices a needless second forward, and why those happen is still untraced |
+| `vehicles::made::times_and_the_newest_...` | Yes. The API says that `unavailable` is worth asking again | It was not, since it threw away the whole first list if one vehicle was late. It now checks every newest report of both lists |
+| The two thieves in `splits::recoveries` | Yes. Both already meant to have no reader | Yes. They lose only the reads from before the theft |
+| Set-ups that look for a seed | Yes | Yes. They choose by the layout, or by a fact that was a precondition, before the fault that they are about. Each fails if no seed fits |
+| Set-ups that are arranged | Yes | Yes. But three pin the leader to the middle site, so their bounds on time say nothing of the ends |
+| `--new` in `results_rig.py` and `lost_erasure_and_mail_under_wrong_clocks.py` | The product changed. Those keys are new, and the cases are about feeds and erasures | Yes. `repeat_from_a_folder_with_a_hole.py` checks that a folder with a whole record needs no `--new` |
+| `--new` in `repeats_after_a_restore.py` | Likewise | It was not, since a true repeat from its own folder had `--new` too. That one now has none |
+
+After the two edits, the simulated test passed on its seed and on 12 shifts, and the script's five cases that reach that line passed. No bug was planted in this check.
+
 ## Bounds that are missed
 
 No bound was loosened, and each test keeps its seed. Each expected failure begins at a seed that fails, and goes on through others, so that it outlasts a shift.

@@ -107,7 +107,8 @@ else:
     command("send", "van", "--payload", "honk", sender="another").check_returncode()
     given = {}
     for van, (sender, payload, is_abandoned) in REPEATS.items():
-        command("send", van, "--id", ID, "--payload", payload, "--new", sender=sender)
+        new = ["--new"] * (van != "van")  # A true repeat from its own folder must need none.
+        command("send", van, "--id", ID, "--payload", payload, *new, sender=sender)
         if is_abandoned:
             command("cancel", van, "--id", ID, "--force", sender=sender)
         group.must("command", "release", van)

@@ -32,15 +32,18 @@ fn assert_newest_are(world: &mut World, seqs: &[u64]) {
         let outcomes = [&it.latest, &it.newest];
         (outcomes.iter()).any(|it| matches!(it, Some(Err(Missing::Unavailable))))
     };
-    let mut listed = list_with(world, |_| {});
-    if world.directory().archive.is_some() && listed.iter().any(is_late) {
-        listed = list_with(world, |_| {});
-    }
-    for (nth, vehicle) in listed.into_iter().enumerate() {
-        let Some(Ok(newest)) = &vehicle.newest else {
-            panic!("at {:?}: {vehicle:?}", world.now())
-        };
-        world.check_report(nth, seqs[nth], newest.received, &newest.payload);
+    for may_be_late in [world.directory().archive.is_some(), false] {
+        let mut was_late = false;
+        for (nth, vehicle) in list_with(world, |_| {}).iter().enumerate() {
+            match &vehicle.newest {
+                Some(Ok(it)) => world.check_report(nth, seqs[nth], it.received, &it.payload),
+                _ if may_be_late && is_late(vehicle) => was_late = true,
+                _ => panic!("at {:?}: {vehicle:?}", world.now()),
+            }
+        }
+        if !was_late {
+            return;
+        }
     }
 }
 
