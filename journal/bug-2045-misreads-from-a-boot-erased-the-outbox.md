@@ -4,6 +4,8 @@ Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports o
 
 That remainder cannot be avoided. A chip that reads as erased throughout gives the readings of a new one, only a write tells them apart, and earlier releases may have used any sector. It is no longer silent, if the chip took the test's pattern. A boot that finds that beside an earlier release's checkpoint counts one more report as lost, until a checkpoint of this release has stored the count. It is one too many if the stakes held none of the newest. The test is `that_loss_is_made_known_though_they_were_the_newest`.
 
+A second tester read this and found no fault. Release 0.3.0's outbox wrote no such pattern, so its sound flash counts no loss.
+
 The rest of this entry is from before that design.
 
 A chip that misreads throughout `open` looks blank, or like junk. The first checkpoint then erased one sector after another, as each failed to read back.

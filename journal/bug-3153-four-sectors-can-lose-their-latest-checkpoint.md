@@ -11,3 +11,5 @@ This was taken for a limit that only renumbers. A tester ran 10,346 random lives
 **The loss itself remains.** Two sectors of reports, two of checkpoints and a stake make five. To refuse four would strand deployed outboxes. To refuse only four that show nothing would take the alarms from a deployed vehicle that has yet to push one, since earlier releases wrote nothing until then. Sectors may be added at the end, and five are safe.
 
 **Tests.** `five_sectors_keep_their_checkpoint_through_a_power_cut_and_then_such_a_boot` and `four_sectors_that_are_left_with_a_checkpoint_from_before_any_position_repeat_nothing_in_silence` hold. `known_issue_3153_so_do_four` is expected to fail.
+
+**A second tester's verdict.** The expected failure is unchanged. Reading found no fault in the new rule: it can only cause a renumbering, and erases nothing by count.

@@ -1,6 +1,6 @@
 # Bug 3154: a full outbox with no spare stopped if a sector died
 
-Status: fixed. It lost nothing, and each ack gave `WRENFIELD_FLASH_FAILED`.
+Status: fixed, but for bugs 3182 and 3184 below. It lost nothing, and each ack gave `WRENFIELD_FLASH_FAILED`.
 
 [The last checkpoint is never erased](unknown-is-not-gone.md). So if the other's sector dies while all the rest hold reports, the outbox has only the room that is left in one sector. Release 0.3.0 wrote over it, and risked bug 3007.
 
@@ -18,3 +18,18 @@ The first try renumbered after a reboot, since a boot took the reports of the la
 **Room.** The hard-float example overflowed its 128 KiB by 104 bytes. Compiling the vehicle crate alone for least size made that 2,056. Compiling the C library so as well saved 11 KB, but overflowed the stack. Less inlining made the room.
 
 **Tests.** `a_full_flash_with_no_room_for_a_checkpoint_delivers_once_though_it_reboots` and `a_power_cut_as_it_makes_room_loses_no_report_and_repeats_none_in_silence`. They replace an expected failure that asked for 30 checkpoints with no ack between, which only erasing the last could give.
+
+## A second tester's verdict
+
+**The old test was wrong,** as it asked for what bug 3007 forbids. **The replacements were not as strict as they claimed.** The power cuts stopped at byte 14,000, and the sector is freed after byte 37,000, so none met that erasure. They now cover the whole delivery. That, urgent reports and new seeds found four faults.
+
+| Bug | What happened | Outcome |
+|---|---|---|
+| 3180 | After an urgent report and a boot, it took its sent reports for unsent. It was renumbered, and repeated up to 32 | Fixed. `nor_does_an_urgent_report_make_it_repeat_any` |
+| 3181 | With no position stored, a cut between the erasure and the checkpoint left two sectors free. So it did not seem cramped, and repeated 16 reports with no renumbering | Now renumbered, since a boot also doubts a flash that lacks its front. The repeat remains, and the 16 saved reports that were erased are counted as lost |
+| 3182 | A cut within that erasure leaves a torn report. It is renumbered, repeats those before that, and stops as it did before the fix | Open. `known_issue_3182_nor_does_it_stop_it` |
+| 3184 | That reports pushed after a boot were sent is known only in RAM. If one then decays, the next boot may not count across it, so it is renumbered and repeats the rest | Open. To count across it could erase unsaved reports. `known_issue_3184_nor_does_a_report_that_decays_once_it_is_saved_repeat_others` |
+
+Bug 3184 was the one failure among the random lives of seeds 700,000 to 701,999, with every mix of faults. There a spell of refused writes had made four sound sectors cramped.
+
+By reading, and untested: bug 3181 can still be silent if one ack frees two sectors and the later is erased. That takes five sectors or more, filled by an earlier release that never stored a position.

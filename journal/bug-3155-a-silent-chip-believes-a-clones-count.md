@@ -20,3 +20,11 @@ It cost about 2.5 KB of the example's flash. No longer inlining seven small func
 **Also left.** A silent chip's reports are still erased by count if [a welcome stands in for the ack](../crates/protocol/vehicle/src/vehicle/late.rs), which takes a round trip over 10 s, or if the clone stops exactly at an earlier place of the urgent report.
 
 **Tests.** `a_silent_chips_reports_are_erased_only_if_they_prove_to_be_the_ones_that_were_saved` and `reports_that_are_erased_on_the_groups_count_alone_are_counted`. `known_issue_3155_nor_are_those_around_a_destroyed_report` is expected to fail.
+
+## A second tester's verdict
+
+**The old test was right, and its replacement is stricter.** It has the same case, asks for each report exactly once, and adds boots and a locked chip. It does not look for a repeat of an urgent report beside a clone, which a renumbering allows. Reading `claim.rs` found no loss, and no repeat without a renumbering.
+
+**Bug 3183, fixed, went round the claim.** If the clone had saved exactly one report more than the vehicle held, the last was taken for either kind, and the others were erased unread. Ten of ten were lost with no sign. The chip must now answer first. That holds back no alarm, since the renumbering that follows needs the chip too. The test is `a_silent_chips_reports_outlast_a_clone_that_has_saved_one_more`.
+
+The two cases under "Also left" are silent losses, and have no test.

@@ -153,10 +153,10 @@ impl Checkpoints {
         self.serial_of(0) < self.serial_of(1)
     }
 
-    /// Whether the latest has one copy, which leaves no room for another, and at most one sector that could take that.
+    /// Whether the latest has one copy, which leaves no room for another, and at most `free` sectors that could take that.
     /// It goes only by what the flash shows, so every boot finds the same until a checkpoint is written.
     #[inline(never)] // Firmware has room for one copy, and not for one for each caller.
-    pub fn are_cramped(&self, records: &Records<impl Flash>) -> bool {
+    fn are_short_of_room(&self, records: &Records<impl Flash>, free: usize) -> bool {
         let (Some(latest), Some(front)) = (self.mirrors[1], self.durable_front) else {
             return false;
         };
@@ -164,8 +164,18 @@ impl Checkpoints {
         self.is_single()
             && !(records.has_room(latest.end, BYTES + Clock::BYTES)
                 && records.tail(latest.end) == Tail::Erased)
-            && (0..records.geometry.sectors).filter(is_free).count() <= 1
+            && (0..records.geometry.sectors).filter(is_free).count() <= free
             && latest.can_be_read(records)
+    }
+
+    /// The one sector that seems free is dead.
+    pub fn are_cramped(&self, records: &Records<impl Flash>) -> bool {
+        self.are_short_of_room(records, 1)
+    }
+
+    /// Whether they were cramped until a sector was erased for them, which has yet to take one.
+    pub fn may_have_been_cramped(&self, records: &Records<impl Flash>) -> bool {
+        self.are_short_of_room(records, 2)
     }
 
     /// Gives a sector, if one is free, to a mirror that has been lost or has taken the spare. `checkpoint` must be the latest.

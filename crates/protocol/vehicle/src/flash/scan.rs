@@ -63,7 +63,7 @@ impl Scan {
             front_hint: head,
         };
         scan.find_head(records);
-        scan.find_front(records);
+        let lacks_front = scan.find_front(records);
         // A boot that misread has erased a stake, where an earlier release may have left its newest reports.
         if saved.is_some() && !checkpoints.are_current && records.shows_a_proof() {
             scan.state.lost_reports = scan.state.lost_reports.saturating_add(1);
@@ -75,7 +75,11 @@ impl Scan {
                 && checkpoints.is_single()
                 && records.shows_a_proof()
         };
-        if scan.state.position.is_none() && (checkpoints.are_cramped(records) || may_be_stale()) {
+        let was_cramped = || match lacks_front {
+            true => checkpoints.may_have_been_cramped(records),
+            false => checkpoints.are_cramped(records),
+        };
+        if scan.state.position.is_none() && (was_cramped() || may_be_stale()) {
             scan.state.position = Some(Position::default());
             scan.state.doubtful_from = scan.state.front;
         }
@@ -122,8 +126,8 @@ impl Scan {
         self.back = self.back.max(self.state.front);
     }
 
-    /// Going on round the ring from the head, the first report that is held is the oldest.
-    fn find_front(&mut self, records: &Records<impl Flash>) {
+    /// Going on round the ring from the head, the first report that is held is the oldest. Says whether any before it are gone.
+    fn find_front(&mut self, records: &Records<impl Flash>) -> bool {
         let front = self.state.front;
         let oldest = (self.back > front).then(|| {
             let mut ring = records
@@ -142,5 +146,6 @@ impl Scan {
                 self.state.doubtful_from = self.state.front;
             }
         }
+        oldest.is_some_and(|record| record.serial > front)
     }
 }

@@ -214,7 +214,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             && front.next + count < end.next
         {
             self.outbox.release(count as usize, end)?;
-            self.sent_end = end.next + self.outbox.countable() as u64;
+            self.sent_end = end.next + self.outbox.may_have_sent() as u64;
         }
         Ok(())
     }
