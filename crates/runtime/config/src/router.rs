@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The one address that vehicles send to.
+    /// The address that every site announces.
     pub listen: SocketAddr,
     /// Another address for the same routes, with as many threads of its own, so that its datagrams hold up none of the first's.
     // It keeps a drill's fresh reports from queueing behind its backlogs. Off by default, since real vehicles know one
@@ -33,8 +33,21 @@ pub struct Config {
     /// How late the routes follow a server's coming or going.
     #[serde(default = "default_converge_ms")]
     pub converge_ms: u64,
+    /// The same within a site that has another server to use, if that is sooner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub converge_in_site_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub further: Vec<Further>,
     #[serde(default, rename = "server")]
     pub servers: Vec<Server>,
+}
+
+/// An address that only some sites announce, by which vehicles step round a dead one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Further {
+    pub listen: SocketAddr,
+    pub sites: Vec<Site>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +85,8 @@ pub enum ConfigError {
     OpenControl(SocketAddr),
     #[error("`threads` is {0}; set it between 1 and {MAX_THREADS}")]
     Threads(usize),
+    #[error("no site announces the further address {0}; list some in its `sites`")]
+    Unannounced(SocketAddr),
 }
 
 const MAX_THREADS: usize = 256;
@@ -86,6 +101,8 @@ impl Config {
             allow_remote_control: false,
             threads,
             converge_ms,
+            converge_in_site_ms: None,
+            further: Vec::new(),
             servers,
         }
     }
@@ -114,6 +131,9 @@ impl Config {
         }
         if !(1..=MAX_THREADS).contains(&self.threads) {
             return Err(ConfigError::Threads(self.threads));
+        }
+        if let Some(further) = self.further.iter().find(|it| it.sites.is_empty()) {
+            return Err(ConfigError::Unannounced(further.listen));
         }
         Ok(())
     }

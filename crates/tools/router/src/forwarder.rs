@@ -20,7 +20,7 @@ use udp::{
     proxy::{self, Header, Message},
 };
 
-use crate::{Counters, shared::Shared, table::Table};
+use crate::{Counters, Site, shared::Shared, table::Table};
 
 /// Anything that an ordinary network would carry. Whether it is too long is for a server to say.
 const MAX_DATAGRAM_BYTES: usize = 1500 + proxy::MAX_HEADER_BYTES;
@@ -51,6 +51,8 @@ pub struct Forwarder {
 /// Decides where each datagram goes, and when.
 struct Switch {
     listen: SocketAddr,
+    /// `None` if every site announces that address.
+    announcers: Option<Vec<Site>>,
     to_servers: Outgoing,
     to_vehicles: Outgoing,
     /// By when each is due, then by order of arrival.
@@ -70,7 +72,11 @@ enum Hop {
 }
 
 impl Forwarder {
-    pub fn new(mut vehicles: Socket, mut servers: Socket) -> io::Result<Self> {
+    pub fn new(
+        mut vehicles: Socket,
+        mut servers: Socket,
+        announcers: Option<Vec<Site>>,
+    ) -> io::Result<Self> {
         let poll = Poll::new()?;
         poll.registry()
             .register(&mut vehicles, Token(0), Interest::READABLE)?;
@@ -78,6 +84,7 @@ impl Forwarder {
             .register(&mut servers, Token(1), Interest::READABLE)?;
         let switch = Switch {
             listen: vehicles.local_addr(),
+            announcers,
             to_servers: Outgoing::default(),
             to_vehicles: Outgoing::default(),
             detoured: BTreeMap::new(),
@@ -205,7 +212,8 @@ impl Switch {
             return;
         }
         let (header, payload) = self.ends_of(datagram);
-        let Some(entry) = table.route(header.source, now, &mut self.rng) else {
+        let announcers = self.announcers.as_deref();
+        let Some(entry) = table.route(header.source, announcers, now, &mut self.rng) else {
             self.counters.no_route += 1;
             return;
         };
@@ -343,8 +351,8 @@ mod tests {
         for (socket, count) in [(&vehicles, requests), (&servers, replies)] {
             (0..count).for_each(|_| _ = sender.send_to(b"x", socket.local_addr()).unwrap());
         }
-        let shared = Shared::new(vehicles.local_addr(), None, true);
-        (Forwarder::new(vehicles, servers).unwrap(), shared)
+        let shared = Shared::new(vehicles.local_addr(), None, Vec::new(), true);
+        (Forwarder::new(vehicles, servers, None).unwrap(), shared)
     }
 
     #[test]

@@ -15,15 +15,16 @@ use crate::{
     shared::Shared,
 };
 
-pub fn run(socket: &Socket, timing: Timing, shared: &Shared) -> io::Result<()> {
+/// `timings` are those of a server's own site, and of other networks.
+pub fn run(socket: &Socket, timings: [Timing; 2], shared: &Shared) -> io::Result<()> {
     let (mut incoming, mut outgoing) = (Incoming::new(proxy::PROBE.len()), Outgoing::default());
-    let mut servers: HashMap<SocketAddr, Liveness> = HashMap::default();
+    let mut servers: HashMap<SocketAddr, [Liveness; 2]> = HashMap::default();
     while !shared.is_stopping() {
         let known: Vec<_> = shared
             .table()
             .servers()
             .iter()
-            .map(|entry| (entry.server.clone(), entry.health))
+            .map(|entry| (entry.server.clone(), [entry.health, entry.health_afar]))
             .collect();
         let mut earlier = mem::take(&mut servers);
         for (server, _) in &known {
@@ -34,31 +35,35 @@ pub fn run(socket: &Socket, timing: Timing, shared: &Shared) -> io::Result<()> {
             outgoing.push(server.address, None, &[&proxy::PROBE]);
         }
         socket.send(&mut outgoing);
-        thread::sleep(timing.probe_every());
+        thread::sleep(timings[0].probe_every());
 
         let now = shared.now();
         while socket.receive(&mut incoming)? > 0 {
             for datagram in incoming.iter() {
-                if let Some(liveness) = servers.get_mut(&datagram.from)
+                if let Some(views) = servers.get_mut(&datagram.from)
                     && let Ok(Message::Probe { healthy }) = proxy::parse(datagram.bytes)
                 {
-                    liveness.on_answer(healthy, now, timing);
+                    for (liveness, timing) in views.iter_mut().zip(timings) {
+                        liveness.on_answer(healthy, now, timing);
+                    }
                 }
             }
         }
         for (server, before) in known {
-            let liveness = servers.entry(server.address).or_default();
+            let views = servers.entry(server.address).or_default();
             let has_replied = shared
                 .table()
                 .server_at(server.address)
                 .is_some_and(|entry| entry.has_replied.swap(false, Ordering::Relaxed));
-            if has_replied {
-                liveness.on_reply_to_a_vehicle(now, timing);
-            }
-            let health = liveness.believed(now, timing);
-            if health != before {
-                tracing::info!(server = server.name, ?health, "routes changed");
-                shared.table_mut().set_health(server.address, health);
+            let [health, afar] = [0, 1].map(|view| {
+                if has_replied {
+                    views[view].on_reply_to_a_vehicle(now, timings[view]);
+                }
+                views[view].believed(now, timings[view])
+            });
+            if [health, afar] != before {
+                tracing::info!(server = server.name, ?health, ?afar, "routes changed");
+                shared.table_mut().set_beliefs(server.address, health, afar);
             }
         }
     }

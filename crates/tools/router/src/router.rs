@@ -12,7 +12,8 @@ use std::{
 use udp::{Options, Socket};
 
 use crate::{
-    Config, ConfigError, control, forwarder::Forwarder, liveness::Timing, prober, shared::Shared,
+    Config, ConfigError, Further, control, forwarder::Forwarder, liveness::Timing, prober,
+    shared::Shared,
 };
 
 /// Runs a router until the process ends, or one of its sockets fails.
@@ -75,6 +76,13 @@ impl Router {
         let bulk_sockets = config
             .bulk_listen
             .map_or(Ok(Vec::new()), |address| bind("bulk_listen", address))?;
+        let (mut further, mut further_sockets) = (Vec::new(), Vec::new());
+        for Further { listen, sites } in config.further {
+            let sockets = bind("further.listen", listen)?;
+            let listen = sockets[0].local_addr();
+            further_sockets.extend(sockets.into_iter().map(|it| (it, Some(sites.clone()))));
+            further.push(Further { listen, sites });
+        }
         let listener = TcpListener::bind(config.control).map_err(|cause| StartError::Bind {
             key: "control",
             address: config.control,
@@ -89,6 +97,7 @@ impl Router {
         let shared = Arc::new(Shared::new(
             vehicle_sockets[0].local_addr(),
             bulk_sockets.first().map(Socket::local_addr),
+            further,
             servers_use_ipv4,
         ));
         for server in config.servers {
@@ -106,15 +115,18 @@ impl Router {
             failed,
             failures,
         };
-        for socket in vehicle_sockets.into_iter().chain(bulk_sockets) {
-            let forwarder = Forwarder::new(socket, router.shared.socket_towards_servers(true)?)?;
+        let home_sockets = vehicle_sockets.into_iter().chain(bulk_sockets);
+        for (socket, announcers) in home_sockets.map(|it| (it, None)).chain(further_sockets) {
+            let towards_servers = router.shared.socket_towards_servers(true)?;
+            let forwarder = Forwarder::new(socket, towards_servers, announcers)?;
             router.spawn("forward", move |shared| forwarder.run(shared))?;
         }
         let socket = router.shared.socket_towards_servers(false)?;
-        let timing = Timing {
-            converge: Duration::from_millis(config.converge_ms),
-        };
-        router.spawn("probe", move |shared| prober::run(&socket, timing, shared))?;
+        let in_site_ms = config.converge_in_site_ms.unwrap_or(u64::MAX);
+        let timings = [in_site_ms.min(config.converge_ms), config.converge_ms].map(|ms| Timing {
+            converge: Duration::from_millis(ms),
+        });
+        router.spawn("probe", move |shared| prober::run(&socket, timings, shared))?;
         router.spawn("control", move |shared| control::serve(&listener, shared))?;
         Ok(router)
     }
@@ -122,6 +134,11 @@ impl Router {
     /// Where vehicles send.
     pub fn address(&self) -> SocketAddr {
         self.shared.address
+    }
+
+    /// Where else they may.
+    pub fn further(&self) -> &[Further] {
+        &self.shared.further
     }
 
     pub fn control_address(&self) -> SocketAddr {

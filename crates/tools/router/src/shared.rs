@@ -13,7 +13,7 @@ use std::{
 use udp::{Options, Socket};
 
 use crate::{
-    Counters, Server,
+    Counters, Further, Server,
     table::{Refusal, Table},
 };
 
@@ -23,6 +23,7 @@ const NOT_POISONED: &str = "no thread of the router has panicked";
 pub struct Shared {
     pub address: SocketAddr,
     pub bulk_address: Option<SocketAddr>,
+    pub further: Vec<Further>,
     servers_use_ipv4: bool,
     started: Instant,
     table: RwLock<Table>,
@@ -34,12 +35,14 @@ impl Shared {
     pub fn new(
         address: SocketAddr,
         bulk_address: Option<SocketAddr>,
+        further: Vec<Further>,
         servers_use_ipv4: bool,
     ) -> Self {
         let (table, counters, stopping) = Default::default();
         Self {
             address,
             bulk_address,
+            further,
             servers_use_ipv4,
             started: Instant::now(),
             table,

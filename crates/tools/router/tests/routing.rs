@@ -10,7 +10,7 @@ use std::{
 
 use udp::proxy::{self, Header, Message};
 use wrenfield_router::{
-    Client, Config, Detour, Geography, Home, Route, Router, Server, Shift, Site,
+    Client, Config, Detour, Further, Geography, Home, Route, Router, Server, Shift, Site,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -76,6 +76,10 @@ impl Network {
         let router = Router::start(Config {
             threads: 2,
             converge_ms: 500,
+            further: vec![Further {
+                listen: any_port(),
+                sites: vec![Site(2)],
+            }],
             ..config
         })
         .unwrap();
@@ -286,4 +290,14 @@ fn a_front_s_vehicles_are_routed_by_their_own_addresses() {
             payload: b"2 heard"
         })
     );
+}
+
+#[test]
+fn a_further_address_reaches_its_own_site_and_replies_come_from_it() {
+    let network = Network::start(Vec::new());
+    assert_eq!(network.ask(), "1 heard");
+
+    let further = network.router.further()[0].listen;
+    network.vehicle.connect(further).unwrap();
+    assert_eq!(network.ask(), "2 heard");
 }

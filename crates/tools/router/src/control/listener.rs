@@ -72,7 +72,7 @@ fn obey(command: Command, shared: &Shared) -> Result<Answer, Refusal> {
 #[cfg(fuzzing)]
 pub fn obey_offline(lines: &[u8]) {
     let vehicle = ([127, 0, 0, 1], 1).into();
-    let shared = Shared::new(vehicle, None, true);
+    let shared = Shared::new(vehicle, None, Vec::new(), true);
     for line in lines.split(|&byte| byte == b'\n') {
         serde_json::from_slice::<Answer>(line).ok();
         let Ok(Request { command, .. }) = serde_json::from_slice(line) else {
@@ -84,7 +84,7 @@ pub fn obey_offline(lines: &[u8]) {
             table.set_health(newest.address, crate::Health::Healthy);
             table.detour(vehicle.ip(), newest.site);
         }
-        table.route(vehicle, shared.now(), &mut rand::rng());
+        table.route(vehicle, None, shared.now(), &mut rand::rng());
     }
 }
 
@@ -101,6 +101,7 @@ fn status(shared: &Shared) -> Status {
     Status {
         address: shared.address,
         bulk_address: shared.bulk_address,
+        further: shared.further.clone(),
         servers: servers.collect(),
         shifts,
         counters,

@@ -22,7 +22,7 @@ pub use self::{
     client::{Client, ControlError},
     listener::serve,
 };
-use crate::{Counters, Geography, Health, Route, Server, Shift};
+use crate::{Counters, Further, Geography, Health, Route, Server, Shift};
 
 const VERSION: u32 = 1;
 /// The longest real line is the geography of 60 sites, at 250 kB.
@@ -65,6 +65,8 @@ pub struct Status {
     pub address: SocketAddr,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bulk_address: Option<SocketAddr>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub further: Vec<Further>,
     pub servers: Vec<ServerStatus>,
     /// Those in force, oldest first.
     pub shifts: Vec<Shift>,

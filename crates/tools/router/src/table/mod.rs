@@ -9,7 +9,7 @@ mod shift;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::{IpAddr, SocketAddr},
     sync::{
         Arc,
@@ -52,7 +52,10 @@ pub struct Table {
 
 pub struct Entry {
     pub server: Server,
+    /// As its own site sees it.
     pub health: Health,
+    /// As other networks do, which may be later.
+    pub health_afar: Health,
     pub announced: bool,
     pub forwarded: AtomicU64,
     /// Whether it has answered a vehicle since the prober last looked.
@@ -88,8 +91,15 @@ pub enum Refusal {
 }
 
 impl Table {
-    /// The server for one datagram, or none if no server answers at all.
-    pub fn route(&self, source: SocketAddr, now: Duration, rng: &mut impl Rng) -> Option<&Entry> {
+    /// The server for one datagram, or none if no server answers at all. If it was sent to a further address,
+    /// `announcers` are that address's sites.
+    pub fn route(
+        &self,
+        source: SocketAddr,
+        announcers: Option<&[Site]>,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<&Entry> {
         let flow = flow_hash(source);
         let home = self
             .map
@@ -106,13 +116,14 @@ impl Table {
         let site = match route {
             Route::Site(site) => site,
             Route::Spray(sites) => match self.draw(&sites, rng) {
-                Some(entry) => return Some(entry),
+                Some(entry) if announcers.is_none() => return Some(entry),
+                Some(entry) => entry.server.site,
                 None => sites.first().copied().unwrap_or(home),
             },
         };
         // Rendezvous hashing: a server's coming or going moves only its own vehicles.
         let candidates = self
-            .closest_announced(site)?
+            .closest_announced(site, announcers)?
             .iter()
             .map(|&index| &self.servers[index]);
         candidates.max_by_key(|entry| mix(flow, entry.name_hash))
@@ -146,10 +157,11 @@ impl Table {
     }
 
     /// Ties go to the lower site.
-    fn closest_announced(&self, site: Site) -> Option<&[usize]> {
+    fn closest_announced(&self, site: Site, among: Option<&[Site]>) -> Option<&[usize]> {
+        let is_among = |(site, _): &(&Site, _)| among.is_none_or(|sites| sites.contains(site));
         let neighbours = [
-            self.announced.range(..=site).next_back(),
-            self.announced.range(site..).next(),
+            self.announced.range(..=site).rfind(is_among),
+            self.announced.range(site..).find(is_among),
         ];
         let closest = neighbours
             .into_iter()
@@ -173,6 +185,7 @@ impl Table {
         self.servers.push(Entry {
             server,
             health: Health::Silent,
+            health_afar: Health::Silent,
             announced: false,
             forwarded: 0.into(),
             has_replied: false.into(),
@@ -194,12 +207,17 @@ impl Table {
     }
 
     pub fn set_health(&mut self, address: SocketAddr, health: Health) {
+        self.set_beliefs(address, health, health);
+    }
+
+    /// What a server's own site believes of it, and what other networks do.
+    pub fn set_beliefs(&mut self, address: SocketAddr, health: Health, afar: Health) {
         if let Some(entry) = self
             .servers
             .iter_mut()
             .find(|entry| entry.server.address == address)
         {
-            entry.health = health;
+            (entry.health, entry.health_afar) = (health, afar);
             self.announce();
         }
     }
@@ -210,15 +228,30 @@ impl Table {
         let any_healthy = self
             .servers
             .iter()
-            .any(|entry| entry.health == Health::Healthy);
+            .any(|entry| entry.health_afar == Health::Healthy);
         let wanted = if any_healthy {
             Health::Healthy
         } else {
             Health::Unhealthy
         };
+        let sites_where = |health: fn(&Entry) -> Health| {
+            let entries = self.servers.iter().filter(|entry| health(entry) == wanted);
+            BTreeSet::from_iter(entries.map(|entry| entry.server.site))
+        };
+        let (drawing, able) = (
+            sites_where(|it| it.health_afar),
+            sites_where(|it| it.health),
+        );
         self.announced.clear();
         for (index, entry) in self.servers.iter_mut().enumerate() {
-            entry.announced = entry.health == wanted;
+            // Until other networks hear that a site has no server left, they send to the last that it had.
+            let site = &entry.server.site;
+            let health = if able.contains(site) {
+                entry.health
+            } else {
+                entry.health_afar
+            };
+            entry.announced = drawing.contains(site) && health == wanted;
             if entry.announced {
                 self.announced
                     .entry(entry.server.site)

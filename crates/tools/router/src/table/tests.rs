@@ -10,6 +10,8 @@ const VEHICLES: u32 = 3000;
 struct Bench {
     table: Table,
     rng: SmallRng,
+    /// Those of the further address that the vehicles send to, if they do.
+    announcers: Option<Vec<Site>>,
 }
 
 fn address(site: u16, number: u16) -> SocketAddr {
@@ -35,6 +37,7 @@ impl Bench {
         let mut bench = Self {
             table: Table::default(),
             rng: SmallRng::seed_from_u64(1),
+            announcers: None,
         };
         for site in 1..=5 {
             for number in 1..=3 {
@@ -73,8 +76,12 @@ impl Bench {
 
     fn routes(&mut self, now_s: u64) -> Vec<Server> {
         let route = |number| {
-            self.table
-                .route(vehicle(number), Duration::from_secs(now_s), &mut self.rng)
+            self.table.route(
+                vehicle(number),
+                self.announcers.as_deref(),
+                Duration::from_secs(now_s),
+                &mut self.rng,
+            )
         };
         (0..VEHICLES)
             .filter_map(route)
@@ -186,7 +193,7 @@ fn per_packet_one_vehicle_reaches_every_server_of_the_sites() {
     let route = |_| {
         &bench
             .table
-            .route(vehicle(0), Duration::ZERO, &mut bench.rng)
+            .route(vehicle(0), None, Duration::ZERO, &mut bench.rng)
             .unwrap()
             .server
             .name
@@ -216,4 +223,38 @@ fn a_pin_moves_exactly_its_addresses() {
     );
     bench.table.pin(&pinned, None).unwrap();
     assert_eq!(bench.sites(), [3]);
+}
+
+#[test]
+fn a_further_address_leads_to_the_closest_of_its_own_sites_or_nowhere() {
+    let mut bench = Bench::new();
+    bench.announcers = Some(vec![Site(1), Site(4)]);
+    assert_eq!(sites_of(&mut bench), [4]);
+    bench.set_site(4, Health::Silent);
+    assert_eq!(sites_of(&mut bench), [1]);
+    bench.set_site(1, Health::Silent);
+    assert!(sites_of(&mut bench).is_empty());
+}
+
+#[test]
+fn a_site_steps_round_its_own_dead_servers_before_other_networks_hear_of_them() {
+    let mut bench = Bench::new();
+    let mut die_unheard = |number| {
+        let table = &mut bench.table;
+        table.set_beliefs(address(3, number), Health::Silent, Health::Healthy);
+        BTreeSet::from_iter(bench.routes(0).into_iter().map(|server| server.name))
+    };
+    assert!(die_unheard(1).iter().eq(["3.2", "3.3"]));
+    assert!(die_unheard(2).iter().eq(["3.3"]));
+    assert!(die_unheard(3).iter().eq(["3.1", "3.2", "3.3"]));
+
+    bench.set_site(3, Health::Silent);
+    (bench.table).set_beliefs(address(3, 1), Health::Healthy, Health::Silent);
+    assert_eq!(sites_of(&mut bench), [2]);
+}
+
+fn sites_of(bench: &mut Bench) -> Vec<u16> {
+    Vec::from_iter(BTreeSet::from_iter(
+        bench.routes(0).iter().map(|it| it.site.0),
+    ))
 }
