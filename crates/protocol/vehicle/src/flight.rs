@@ -15,7 +15,7 @@ use wire::{BusyReason, Epoch, Expected, Outcome, Position};
 use crate::{
     collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
     crowding::Crowding,
-    path::Path,
+    mtu::Mtu,
     timing::{Backoff, FORGOTTEN_AFTER, PATIENT_WAIT, RoundTrip, up_to},
     window::{Load, Window},
 };
@@ -49,7 +49,7 @@ pub(crate) struct Flight {
     /// Whether any packet has a role in a gap.
     is_filling: bool,
     crowding: Crowding,
-    pub path: Path,
+    pub mtu: Mtu,
     /// The last preface to be answered: its short sequence number, and how many reports it told of.
     prefaced: (u16, u8),
     round_trip: RoundTrip,
@@ -109,7 +109,7 @@ impl Flight {
             twin_is_due: false,
             is_filling: false,
             crowding: Crowding::default(),
-            path: Path::default(),
+            mtu: Mtu::default(),
             prefaced: (0, 0),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
@@ -137,7 +137,7 @@ impl Flight {
             || self.refusals != Backoff::NONE
             || self.gaps > 1
             || self.is_sparing()
-            || self.path.is_testing();
+            || self.mtu.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window.bytes();
         if self.missing().is_some() {
             return Some(self.retry_at);
@@ -262,8 +262,8 @@ impl Flight {
     pub fn link_is_back(&mut self) {
         self.round_trip.set_slow(Duration::ZERO);
         let was_crowded = mem::take(&mut self.crowding).is_crowded();
-        if was_crowded || self.silence != Backoff::NONE || self.path.is_testing() {
-            (self.silence, self.path) = (Backoff::NONE, Path::default());
+        if was_crowded || self.silence != Backoff::NONE || self.mtu.is_testing() {
+            (self.silence, self.mtu) = (Backoff::NONE, Mtu::default());
             self.go_back();
         }
     }
@@ -314,7 +314,7 @@ impl Flight {
                 self.link_is_back();
                 self.remove(index);
             }
-            self.path
+            self.mtu
                 .passed(answered.packet.bytes, answered.packet.sent_at, now);
             return Some((ack, answered));
         }
@@ -322,7 +322,7 @@ impl Flight {
             .sample(now.saturating_sub(answered.packet.sent_at), now);
         // A test that passes shows a narrow path, and not a full one.
         (self.crowding)
-            .on_answer(self.is_unanswered() && answered.was_in_flight && !self.path.is_testing());
+            .on_answer(self.is_unanswered() && answered.was_in_flight && !self.mtu.is_testing());
         self.silence = Backoff::NONE;
         Some((ack, answered))
     }
@@ -344,7 +344,7 @@ impl Flight {
                 self.retry_at = now + asked + up_to(asked / 2, rng);
             }
             if reason == BusyReason::Unavailable {
-                self.path.overloaded(now);
+                self.mtu.overloaded(now);
             }
         }
         let packet = &answered.packet;
@@ -356,7 +356,7 @@ impl Flight {
             }
             self.runs[1] = self.runs[1].saturating_add((self.twins_left == 0).into());
         }
-        self.path.passed(packet.bytes, packet.sent_at, now);
+        self.mtu.passed(packet.bytes, packet.sent_at, now);
     }
 
     /// The number of the packet that ended in `echo`. On a slow link it has been sent again by now.
@@ -370,7 +370,7 @@ impl Flight {
     /// Forgets the packets that have nothing left to say, now that all before `next` is saved.
     pub fn saved(&mut self, next: u64, is_progress: bool, now: Duration, rng: &mut impl Rng) {
         if is_progress {
-            self.path.progressed();
+            self.mtu.progressed();
             self.gaps = 0;
         }
         let (count_before, bytes_before) = (self.packets.len(), self.bytes());
@@ -391,7 +391,7 @@ impl Flight {
         (self.silence, self.refusals) = (Backoff::NONE, Backoff::NONE);
         if !self.is_empty() {
             self.timer = now + self.silence.wait(self.round_trip.timeout(), rng);
-        } else if self.path.too_long().is_some() {
+        } else if self.mtu.too_long().is_some() {
             self.timer = now + PATIENT_WAIT;
         } else if bytes_before > 0 {
             self.timer = Duration::ZERO;
@@ -428,13 +428,13 @@ impl Flight {
             }
             self.lost();
         }
-        self.path.lost(oldest.bytes, oldest.is_lone, now);
+        self.mtu.lost(oldest.bytes, oldest.is_lone, now);
         self.runs = [last, 0];
     }
 
     fn oldest_was_lost(&mut self, now: Duration) {
         if let Some(oldest) = self.packets.get(self.abandoned) {
-            self.path.lost(oldest.bytes, oldest.is_lone, now);
+            self.mtu.lost(oldest.bytes, oldest.is_lone, now);
         }
     }
 
@@ -460,7 +460,7 @@ impl Flight {
     pub fn restart(&mut self) {
         *self = Self {
             round_trip: self.round_trip,
-            path: self.path,
+            mtu: self.mtu,
             retry_at: self.retry_at,
             window: self.window,
             ..Self::new()

@@ -57,8 +57,8 @@ mod inbox;
 mod keys;
 #[cfg(feature = "std")]
 mod memory;
+mod mtu;
 mod outbox;
-mod path;
 mod timing;
 mod trend;
 #[cfg(feature = "std")]

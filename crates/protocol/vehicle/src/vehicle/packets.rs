@@ -88,7 +88,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             return None;
         };
 
-        let limit = self.flight.path.limit(now);
+        let limit = self.flight.mtu.limit(now);
         let is_falling_behind = |vehicle: &Self, sent_end| {
             let unsent = unsent.end.saturating_sub(sent_end);
             vehicle.trend.is_falling_behind(unsent)
@@ -104,7 +104,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             - told_age.iter().bytes().len()
             - Extras::FALLING_BEHIND.bytes().len()
                 * usize::from(is_falling_behind(self, start.next));
-        let longest = match (is_opening, self.flight.path.is_testing()) {
+        let longest = match (is_opening, self.flight.mtu.is_testing()) {
             (true, _) if opens_at.is_none() => 0,
             (true, _) => limit - PACKET_OVERHEAD_BYTES - OPENING_EXTRAS_BYTES,
             (false, true) => limit - PACKET_OVERHEAD_BYTES - self.pointer_bytes(),
@@ -170,7 +170,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
 
         let limit = if is_tight {
-            self.flight.path.safe_limit(now)
+            self.flight.mtu.safe_limit(now)
         } else {
             limit
         };
@@ -301,7 +301,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             && start.next + 1 < until + u64::from(self.has_urgent());
         let (front, mut end, mut last_made) = (self.held().start, start, 0);
         let (may_date, pointer_bytes) = (self.may_use(Features::AGES), self.pointer_bytes());
-        let (path, mut is_tight, mut needs_preface) = (self.flight.path, false, false);
+        let (mtu, mut is_tight, mut needs_preface) = (self.flight.mtu, false, false);
         let newer_from = self.newer_from();
         let goes_alone = self.has_urgent() && self.urgent.as_ref().is_some_and(|it| it.goes_alone);
         // A packet's last report is taken for its newest, so none that was made after the urgent one goes ahead of it.
@@ -316,7 +316,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 // On a narrow path a report goes alone, and its time goes ahead of it.
                 is_tight = end == start
                     && self.stage == Stage::Open
-                    && path.is_tight(
+                    && mtu.is_tight(
                         PACKET_OVERHEAD_BYTES + it.len(),
                         TIME_BYTES + pointer_bytes,
                         now,

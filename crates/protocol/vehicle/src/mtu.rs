@@ -25,7 +25,7 @@ const FIRST_PROBE_AFTER_S: u16 = 2;
 const MAX_PROBE_AFTER_S: u16 = 600;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Path {
+pub(crate) struct Mtu {
     guess: Option<Guess>,
     evidence: Evidence,
     doubt_until_s: u32,
@@ -58,7 +58,7 @@ struct Evidence {
     is_testing: bool,
 }
 
-impl Path {
+impl Mtu {
     /// The longest packet to fill with reports.
     pub fn limit(&self, now: Duration) -> usize {
         match self.guess {
