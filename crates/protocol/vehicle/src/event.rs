@@ -4,15 +4,17 @@ use core::{fmt, ops::Range};
 
 use wire::{AckNonce, Epoch, Expected, Extras, ExtrasBuf, Header, Malformed, Outcome, Position};
 
-use crate::collections::Boxed;
+use crate::{Path, collections::Boxed};
 
-/// A datagram that is now in the caller's buffer, to be sent to the group's address.
+/// A datagram that is now in the caller's buffer, to be sent to the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transmit {
     /// How many bytes of the buffer it takes.
     pub len: usize,
     /// What it is, for a caller that keeps a record.
     pub sent: Sent,
+    /// The way that it is to go. It is always [`Path::HOME`] until the vehicle is [told of others](crate::Vehicle::set_paths).
+    pub path: Path,
 }
 
 /// The kinds of datagram that a vehicle sends.

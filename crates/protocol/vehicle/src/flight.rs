@@ -13,9 +13,11 @@ use rand::Rng;
 use wire::{BusyReason, Epoch, Expected, Outcome, Position};
 
 use crate::{
+    Path, Paths,
     collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
     crowding::Crowding,
     mtu::Mtu,
+    paths::Steering,
     timing::{Backoff, FORGOTTEN_AFTER, PATIENT_WAIT, RoundTrip, up_to},
     window::{Load, Window},
 };
@@ -50,6 +52,7 @@ pub(crate) struct Flight {
     is_filling: bool,
     crowding: Crowding,
     pub mtu: Mtu,
+    pub steering: Steering,
     /// The last preface to be answered: its short sequence number, and how many reports it told of.
     prefaced: (u16, u8),
     round_trip: RoundTrip,
@@ -73,6 +76,7 @@ pub(crate) struct Packet {
     /// What it would have taken unpacked. The window counts these, since they are what it costs the group.
     pub plain_bytes: u16,
     pub sent_at: Duration,
+    pub path: Path,
     /// Every report before its first had been acknowledged, so the shard can have no gap before it.
     pub leads: bool,
     /// Its last report is an urgent one, so its end is not one that the outbox leads to.
@@ -110,6 +114,7 @@ impl Flight {
             is_filling: false,
             crowding: Crowding::default(),
             mtu: Mtu::default(),
+            steering: Steering::new(Paths::AS_IN_0_3),
             prefaced: (0, 0),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
@@ -203,7 +208,9 @@ impl Flight {
         self.round_trip
     }
 
-    pub fn sent(&mut self, mut packet: Packet, has_backlog: bool, rng: &mut impl Rng) {
+    /// Returns the path that it is to take.
+    pub fn sent(&mut self, mut packet: Packet, has_backlog: bool, rng: &mut impl Rng) -> Path {
+        packet.path = (self.steering).path(self.silence.count(), packet.sent_at, rng);
         // The vehicle may since have moved to a slower radio.
         if self.packets.is_empty() && self.round_trip.age(packet.sent_at) > ACK_KEY_LIFE {
             self.window = Window::NEW;
@@ -232,6 +239,7 @@ impl Flight {
             self.remove(0);
         }
         append(&mut self.packets, packet);
+        packet.path
     }
 
     pub fn check_timeout(&mut self, now: Duration) {
@@ -304,6 +312,7 @@ impl Flight {
             was_in_flight: index >= self.abandoned,
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
+        self.steering.worked(answered.packet.path, true, now);
         if let count @ 1.. = answered.packet.prefaces {
             self.prefaced = (answered.packet.expected.end.next as u16, count);
         }
@@ -461,8 +470,17 @@ impl Flight {
         *self = Self {
             round_trip: self.round_trip,
             mtu: self.mtu,
+            steering: self.steering,
             retry_at: self.retry_at,
             window: self.window,
+            ..Self::new()
+        };
+    }
+
+    /// Forgets what it knows of the link too, but not which ports and addresses its host has.
+    pub fn reset(&mut self) {
+        *self = Self {
+            steering: self.steering,
             ..Self::new()
         };
     }

@@ -9,7 +9,9 @@ use rand::CryptoRng;
 use wire::{Buffer, Cookie, Initiator, Secret, Tag};
 
 use crate::{
+    Path, Sent, Transmit,
     collections::{Boxed, boxed},
+    paths::Steering,
     timing::{Backoff, RoundTrip},
 };
 
@@ -27,6 +29,8 @@ struct Pending {
     due: Duration,
     /// Made when the first hello is sent, so a handshake that is called off costs no curve work.
     initiator: Option<Boxed<Initiator>>,
+    /// That of the last hello, or of the cookie that the next answers. A cookie is good only for the port that it came to.
+    path: Path,
     /// Hellos since a server last answered.
     silence: Backoff,
     refusals: Backoff,
@@ -68,6 +72,7 @@ impl Handshakes {
             boxed(Pending {
                 due: at.max(self.not_before),
                 initiator: None,
+                path: Path::HOME,
                 silence: Backoff::NONE,
                 refusals: Backoff::NONE,
                 answers_cookie: false,
@@ -105,27 +110,38 @@ impl Handshakes {
         self.fruitless = Backoff::NONE;
     }
 
-    /// Writes a hello if one is due, and returns its length. `initiate` is given a new ephemeral key.
+    /// Writes a hello if one is due. `initiate` is given a new ephemeral key.
     pub fn poll_hello(
         &mut self,
         initiate: impl FnOnce(Secret) -> Option<Initiator>,
         round_trip: RoundTrip,
+        steering: &mut Steering,
         now: Duration,
         rng: &mut impl CryptoRng,
         out: &mut Buffer,
-    ) -> Option<usize> {
+    ) -> Option<Transmit> {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
         let wait = pending.silence.wait_in_silence(round_trip.timeout(), rng);
         pending.due = now + wait.max(round_trip.slow());
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         pending.may_heed_busy = true;
         if pending.may_answer_cookie {
+            pending.path = steering.path(pending.silence.count(), now, rng);
             pending.silence.fail();
         }
         if pending.initiator.is_none() {
             pending.initiator = initiate(Secret::random(rng)).map(boxed);
         }
-        Some(pending.initiator.as_ref()?.hello.write(out))
+        Some(Transmit {
+            len: pending.initiator.as_ref()?.hello.write(out),
+            sent: Sent::Hello,
+            path: pending.path,
+        })
+    }
+
+    /// The path that an answer has most likely come by.
+    pub fn path(&self) -> Path {
+        self.pending.as_ref().map_or(Path::HOME, |it| it.path)
     }
 
     /// The handshake that awaits a welcome, if any does.
@@ -138,7 +154,7 @@ impl Handshakes {
     }
 
     /// Says whether the cookie was for this handshake.
-    pub fn on_cookie(&mut self, echo: Tag, cookie: Cookie, now: Duration) -> bool {
+    pub fn on_cookie(&mut self, echo: Tag, cookie: Cookie, path: Path, now: Duration) -> bool {
         let Some(pending) = &mut self.pending else {
             return false;
         };
@@ -151,7 +167,7 @@ impl Handshakes {
         };
         initiator.hello.cookie = cookie;
         if core::mem::take(&mut pending.may_answer_cookie) {
-            (pending.due, pending.answers_cookie) = (now, true);
+            (pending.due, pending.answers_cookie, pending.path) = (now, true, path);
         }
         true
     }

@@ -59,6 +59,7 @@ mod keys;
 mod memory;
 mod mtu;
 mod outbox;
+mod paths;
 mod timing;
 mod trend;
 #[cfg(feature = "std")]
@@ -79,6 +80,7 @@ pub use inbox::{FinishError, FlashStore, Inbox, InboxRecord, InboxStore, Receive
 #[cfg(feature = "std")]
 pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError, Reading};
+pub use paths::{Path, Paths, Ports};
 pub use vehicle::Vehicle;
 pub use wire::{
     BadCredentials, BadExtras, BusyReason, Command, CommandId, Credentials, Extra, Extras,

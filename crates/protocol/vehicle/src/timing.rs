@@ -20,6 +20,8 @@ pub(crate) const PATIENT_WAIT: Duration = Duration::from_millis(6400);
 const OUT_OF_COVERAGE_AFTER: u8 = PATIENT_AFTER + 80;
 /// Five minutes with jitter, which is some 300 transmissions a day.
 const OUT_OF_COVERAGE_WAIT: Duration = Duration::from_secs(240);
+/// No wait grows after this many failures.
+const LONGEST_FROM: u8 = 160;
 
 /// A slow spell is forgotten within this long, however few packets follow it.
 pub(crate) const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
@@ -97,8 +99,13 @@ pub(crate) struct Backoff(u8);
 impl Backoff {
     pub const NONE: Self = Self(0);
 
+    /// The count picks the next path, so it never stands still.
     pub fn fail(&mut self) {
-        self.0 = self.0.saturating_add(1);
+        self.0 = self.0.checked_add(1).unwrap_or(LONGEST_FROM);
+    }
+
+    pub fn count(self) -> u8 {
+        self.0
     }
 
     pub fn add(&mut self, more: Self) {

@@ -7,7 +7,11 @@ use core::{ops::Range, time::Duration};
 use rand::Rng;
 use wire::{Header, MAX_DATAGRAM_BYTES, MAX_ENVELOPE_BYTES, PIECE_OVERHEAD_BYTES, Piece};
 
-use crate::timing::{Backoff, up_to};
+use crate::{
+    Path,
+    paths::Steering,
+    timing::{Backoff, up_to},
+};
 
 /// An envelope is fetched in whole blocks, and one fits the narrowest path.
 const BLOCK_BYTES: usize = 192;
@@ -26,6 +30,7 @@ pub(super) struct Asked {
     /// The end of its tag, which a hint repeats.
     pub echo: u64,
     pub sent_at: Duration,
+    pub path: Path,
     /// It is of this round. An earlier round's answer still counts.
     is_awaited: bool,
 }
@@ -36,6 +41,8 @@ pub(super) struct Exchange {
     /// When the next round begins, unless this one is answered first.
     next_round: Duration,
     round_began: Duration,
+    /// The way that this round goes.
+    pub path: Path,
     /// The end of a pause that a server asked for.
     pub retry_at: Duration,
     silence: Backoff,
@@ -60,6 +67,7 @@ impl Exchange {
             asked: [None; _],
             next_round: Duration::ZERO,
             round_began: Duration::ZERO,
+            path: Path::HOME,
             retry_at,
             silence: Backoff::NONE,
             rounds_in_vain: 0,
@@ -82,6 +90,7 @@ impl Exchange {
         &mut self,
         length: usize,
         timeout: Duration,
+        steering: &mut Steering,
         now: Duration,
         rng: &mut impl Rng,
     ) -> Range<usize> {
@@ -96,6 +105,7 @@ impl Exchange {
             self.rounds_in_vain = self.rounds_in_vain.saturating_add(1);
             self.round_began = now;
             self.next_round = now + self.silence.wait_in_silence(timeout, rng);
+            self.path = steering.path(self.silence.count(), now, rng);
             self.silence.fail();
             self.unasked = bits(0..length.div_ceil(BLOCK_BYTES)) & !self.have;
             // One short packet a round, so that on a slow path each is still remembered when its answer comes.
@@ -120,6 +130,7 @@ impl Exchange {
             header,
             echo,
             sent_at,
+            path: self.path,
             is_awaited: true,
         });
     }

@@ -6,7 +6,7 @@ mod store;
 
 use core::time::Duration;
 
-use exchange::Exchange;
+use exchange::{Asked, Exchange};
 use rand::CryptoRng;
 pub use record::InboxRecord;
 use record::Stage;
@@ -276,7 +276,8 @@ impl<S: InboxStore> Inbox<S> {
         let is_due = vehicle.is_connected() && self.exchange.due_at() <= now;
         let is_a_fetch = self.next_request().filter(|_| is_due)?.fetch.is_some();
         let length = if is_a_fetch { self.waiting.bytes() } else { 0 };
-        let range = (self.exchange).next_range(length, vehicle.timeout(), now, rng);
+        let (timeout, steering) = (vehicle.timeout(), vehicle.steering());
+        let range = (self.exchange).next_range(length, timeout, steering, now, rng);
         let receipt = self.next_request()?.receipt;
         let digest = (receipt.filter(|_| self.rejected.is_none())).and_then(|_| {
             Some(
@@ -291,7 +292,8 @@ impl<S: InboxStore> Inbox<S> {
             receipt: receipt.map(|it| Receipt { digest, ..it }),
         };
         let min_bytes = PIECE_OVERHEAD_BYTES + range.len();
-        let (transmit, header, echo) = vehicle.seal_request(&request, min_bytes, now, out)?;
+        let (transmit, header, echo) =
+            vehicle.seal_request(&request, min_bytes, self.exchange.path, now, out)?;
         self.exchange.sent(header, echo, now);
         Some(transmit)
     }
@@ -304,16 +306,17 @@ impl<S: InboxStore> Inbox<S> {
         sealed: &SealedMail<'_>,
         now: Duration,
     ) -> Result<Option<bool>, S::Error> {
-        let asked = (self.exchange.asked(now).map(|it| it.header))
-            .filter(|it| it.packet_number == sealed.packet_number)
-            .find_map(|it| Some((it, vehicle.ack_key(&it)?)));
+        let asked = (self.exchange.asked(now))
+            .filter(|it| it.header.packet_number == sealed.packet_number)
+            .find_map(|it| Some((it, vehicle.ack_key(&it.header)?)));
         let scratch = &mut [0; _];
         let opened = asked.and_then(|(it, key)| Some((it, sealed.open(&key, scratch).ok()?)));
-        let Some((header, reply)) = opened else {
+        let Some((Asked { header, path, .. }, reply)) = opened else {
             return Ok(None);
         };
         self.exchange.forget(&header);
         vehicle.on_mail_reply(&header);
+        vehicle.steering().worked(path, true, now);
         let was_a_fetch = self.next_request().is_some_and(|it| it.fetch.is_some());
         (self.waiting, self.wants_to_check) = (reply.waiting, false);
         // The exchange begins anew whenever the request changes, so this answers a copy of the present one.

@@ -11,7 +11,7 @@ use wire::{
 };
 
 use super::{HANDSHAKE_SPREAD, Stage, Vehicle};
-use crate::{Outbox, Sent, Transmit, timing::up_to};
+use crate::{Outbox, Path, Sent, Transmit, paths::Steering, timing::up_to};
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     pub(crate) fn trusted_key(&self) -> SignedHandshakeKey {
@@ -22,11 +22,16 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.flight.round_trip().timeout()
     }
 
+    pub(crate) fn steering(&mut self) -> &mut Steering {
+        &mut self.flight.steering
+    }
+
     /// An empty packet of at least `min_bytes`, and the end of its tag. `None` if a handshake must come first.
     pub(crate) fn seal_request(
         &mut self,
         request: &MailRequest<'_>,
         min_bytes: usize,
+        path: Path,
         now: Duration,
         out: &mut Buffer,
     ) -> Option<(Transmit, Header, u64)> {
@@ -52,7 +57,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             end,
         };
         let sent = Sent::Packet { header, expected };
-        Some((Transmit { len, sent }, header, tag.short()))
+        Some((Transmit { len, sent, path }, header, tag.short()))
     }
 
     pub(crate) fn on_mail_reply(&mut self, packet: &Header) {

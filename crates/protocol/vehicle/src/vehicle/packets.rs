@@ -220,6 +220,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             bytes: len as u16,
             plain_bytes,
             sent_at: now,
+            path: Default::default(),
             leads: start.next == front || is_opening,
             is_urgent,
             is_lone: reports == 1 && !is_opening,
@@ -229,7 +230,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             role: Default::default(),
         };
         let has_backlog = end.next < unsent.end && !self.has_urgent() && !needs_preface;
-        self.flight.sent(packet, has_backlog, rng);
+        let path = self.flight.sent(packet, has_backlog, rng);
         self.sent_end = self.sent_end.max(outbox_end);
         if !is_opening && keys.wants_renewal(end.next, now) {
             self.handshakes.request(now);
@@ -237,6 +238,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         Some(Transmit {
             len,
             sent: Sent::Packet { header, expected },
+            path,
         })
     }
 

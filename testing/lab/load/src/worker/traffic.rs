@@ -133,7 +133,7 @@ impl Worker<'_> {
     pub(super) fn transmit(&mut self, seat: Seat, now: Time) {
         let buffer = &mut [0; MAX_DATAGRAM_BYTES];
         while let vehicle = &mut self.members[seat as usize].vehicle
-            && let Some(Transmit { len, sent }) =
+            && let Some(Transmit { len, sent, .. }) =
                 vehicle.poll_transmit(now.since(self.origin), &mut self.entropy, buffer)
         {
             self.send(seat, sent, &buffer[..len], now);

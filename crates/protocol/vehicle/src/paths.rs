@@ -1,0 +1,189 @@
+//! Which way each datagram goes: to which of the group's addresses, and from which of the vehicle's ports.
+//!
+//! Any server takes any packet, and a second copy is harmless. So a vehicle need not wait for routes to leave a dead server
+//! or site. Another port has ECMP pick another server, and leaves a bad NAT entry behind. Another address leads to other
+//! sites.
+
+use core::time::Duration;
+
+use rand::Rng;
+
+/// A lone loss says little about home, and a report that goes elsewhere costs the group a crossing between sites.
+const STAY_AFTER_A_LOSS_S: u32 = 2;
+/// Longer than routes take to move. If home stays dead, one packet in so long is wasted.
+const STAY_S: u32 = 30;
+/// Retries in a row after which a spare port is replaced, in case a NAT has a bad entry for every one. That is about 9 s.
+const RENEW_AFTER: u8 = 8;
+/// To replace an only port loses every answer that is on its way, so that waits for longer than the slowest round trip.
+const RENEW_THE_ONLY_PORT_AFTER: u8 = 16;
+
+/// The way that one datagram goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Path {
+    /// Its place in the list of the group's addresses.
+    pub address: u8,
+    /// Names a source port, and is not its number. A name that is new to its [socket](Self::socket) asks for a new port there.
+    pub port: u8,
+}
+
+impl Path {
+    /// The first address, from the first port.
+    pub const HOME: Self = Self {
+        address: 0,
+        port: 0,
+    };
+
+    /// Which of the host's sockets it leaves from. It is below [`Ports::SOCKETS`], and always 0 for a host that has one.
+    pub fn socket(self) -> usize {
+        usize::from(self.port) % Ports::SOCKETS
+    }
+}
+
+/// What a host can do with its source ports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ports {
+    /// It has one, and cannot change it.
+    #[default]
+    Fixed,
+    /// It has one socket, which it can close and open again on another port.
+    OneAtATime,
+    /// It can hold [`SOCKETS`](Self::SOCKETS) open, and reads them all. Each may be opened when it is first named.
+    Several,
+}
+
+impl Ports {
+    /// The most that a vehicle uses at once.
+    pub const SOCKETS: usize = 4;
+}
+
+/// The ways that a host can send, for [`Vehicle::set_paths`](crate::Vehicle::set_paths).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Paths {
+    /// How many addresses the group has. The first is home, which is used whenever it works. 0 counts as 1.
+    pub addresses: u8,
+    /// What it can do with its source ports.
+    pub ports: Ports,
+    /// Whether a packet is copied as soon as its ack is later than usual, well before it counts as lost.
+    pub copies_early: bool,
+}
+
+impl Paths {
+    /// Exactly the timing of release 0.3.0: one path, and no early copy. A vehicle begins so, since its host may ignore paths.
+    pub const AS_IN_0_3: Self = Self {
+        addresses: 1,
+        ports: Ports::Fixed,
+        copies_early: false,
+    };
+
+    /// With early copies.
+    pub const fn new(addresses: u8, ports: Ports) -> Self {
+        Self {
+            addresses,
+            ports,
+            copies_early: true,
+        }
+    }
+}
+
+/// Remembers the path that last worked, and orders the others.
+#[derive(Clone, Copy)]
+pub(crate) struct Steering {
+    paths: Paths,
+    /// Where a first try goes.
+    address: u8,
+    socket: u8,
+    /// How often each socket's port has been replaced.
+    renewals: [u8; Ports::SOCKETS],
+    /// The further address to try first: the last that worked, or one drawn at random, so that a site's vehicles spread out. 0 until then.
+    spare: u8,
+    /// While it is away, when to try home again.
+    home_at_s: u32,
+    /// It has come back, and home has yet to answer.
+    is_trying_home: bool,
+}
+
+impl Steering {
+    pub fn new(paths: Paths) -> Self {
+        Self {
+            paths,
+            address: 0,
+            socket: 0,
+            renewals: [0; _],
+            spare: 0,
+            home_at_s: 0,
+            is_trying_home: false,
+        }
+    }
+
+    pub fn paths(&self) -> Paths {
+        self.paths
+    }
+
+    /// A place in the old list means nothing in the new, so it goes home. Its port stays, if the host can keep that.
+    pub fn set(&mut self, paths: Paths) {
+        let before = core::mem::replace(self, Self::new(paths));
+        if before.paths.ports == paths.ports {
+            (self.socket, self.renewals) = (before.socket, before.renewals);
+        }
+    }
+
+    /// The path for a datagram that follows so many unanswered ones. Each address has its turn from one port, and then from the next.
+    pub fn path(&mut self, retries: u8, now: Duration, rng: &mut impl Rng) -> Path {
+        if retries == 0 && self.address != 0 && now.as_secs() as u32 >= self.home_at_s {
+            (self.address, self.is_trying_home) = (0, true);
+        }
+        let Some(earlier) = retries.checked_sub(1) else {
+            return self.on(self.address, self.socket);
+        };
+        let count = self.paths.addresses.max(1);
+        if self.spare == 0 && count > 1 {
+            self.spare = rng.random_range(1..count);
+        }
+        // The order is home, the spare, and the rest of the list after that. It is away only at the spare.
+        let address = match (u32::from(retries) + u32::from(self.address != 0)) % u32::from(count) {
+            0 => 0,
+            nth => 1 + (u32::from(self.spare) + nth - 2) % u32::from(count - 1),
+        };
+        let (step, renews) = match self.paths.ports {
+            Ports::Fixed => (0, false),
+            Ports::OneAtATime => (0, retries.is_multiple_of(RENEW_THE_ONLY_PORT_AFTER)),
+            // Never the one that last worked, where a slow link's answers may be heading.
+            Ports::Several if retries.is_multiple_of(RENEW_AFTER) => (1, true),
+            Ports::Several => (1 + earlier / count, false),
+        };
+        let socket = self.socket.wrapping_add(step) % Ports::SOCKETS as u8;
+        let renewals = &mut self.renewals[usize::from(socket)];
+        *renewals = renewals.wrapping_add(renews.into());
+        self.on(address as u8, socket)
+    }
+
+    fn on(&self, address: u8, socket: u8) -> Path {
+        let renewals = self.renewals[usize::from(socket) % Ports::SOCKETS];
+        Path {
+            address,
+            port: renewals.wrapping_mul(Ports::SOCKETS as u8) | socket,
+        }
+    }
+
+    /// A datagram that took `path` has been answered. `was_a_mere_loss` says that nothing else seemed wrong with the one before.
+    pub fn worked(&mut self, path: Path, was_a_mere_loss: bool, now: Duration) {
+        if path.address >= self.paths.addresses.max(1) {
+            return;
+        }
+        let home_failed_again = core::mem::take(&mut self.is_trying_home);
+        if path.address != 0 && self.address == 0 {
+            let stay_s = match was_a_mere_loss && !home_failed_again {
+                true => STAY_AFTER_A_LOSS_S,
+                false => STAY_S,
+            };
+            self.home_at_s = (now.as_secs() as u32).saturating_add(stay_s);
+        }
+        if path.address != 0 {
+            self.spare = path.address;
+        }
+        self.address = path.address;
+        if self.paths.ports == Ports::Several {
+            self.socket = path.socket() as u8;
+        }
+    }
+}
