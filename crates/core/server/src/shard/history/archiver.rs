@@ -419,13 +419,15 @@ impl Archiver {
             .take_if(|(failed, _)| due.is_none_or(|due| due.first > failed.last));
     }
 
-    pub fn obstacle(&self) -> Option<String> {
+    /// Only a later success ends one, and a leader that has no store tries nothing more.
+    pub fn obstacle(&self, has_store: bool) -> Option<String> {
         self.obstacle
             .as_ref()
             .map(|(_, why)| why)
             .or(self.purges.iter().find_map(|(_, why)| why.as_ref()))
             .or(self.undeleted.as_ref())
             .or(self.purge_check.obstacle.as_ref())
+            .filter(|_| has_store)
             .cloned()
     }
 
@@ -582,10 +584,20 @@ mod tests {
         };
         for due in [failed, compacted] {
             archiver.wait_for(Some(due));
-            assert!(archiver.obstacle().is_some());
+            assert!(archiver.obstacle(true).is_some());
         }
         // It has expired, and the next segment is waiting for a compaction.
         archiver.wait_for(Some(next));
-        assert_eq!(archiver.obstacle(), None);
+        assert_eq!(archiver.obstacle(true), None);
+    }
+
+    #[test]
+    fn a_sweep_that_its_stores_failure_cut_short_is_not_reported_once_the_archive_is_off() {
+        let mut archiver = Archiver::new(ShardId(0), &Manifest::default());
+        let why = Some("nothing can be deleted".to_owned());
+        archiver.on_swept(SweptAsOf::default(), Vec::new(), &[], why.clone(), &[], 0);
+
+        assert_eq!(archiver.obstacle(true), why);
+        assert_eq!(archiver.obstacle(false), None);
     }
 }

@@ -67,12 +67,15 @@ impl History {
             .into_iter()
             .flat_map(|it| it.bad_objects.beyond_mending(manifest));
         let refused = archiver.and_then(|it| it.bad_objects.refused(manifest));
+        let has_store = directory.store_of(view.me).is_some();
         ArchiveProgress {
             epoch: manifest.archive_epoch,
             bytes: manifest.archived_bytes(),
             behind_s: behind().unwrap_or_default().as_secs(),
-            obstacle: archiver
-                .and_then(|it| it.obstacle().or_else(|| it.why_it_has_not_looked(view))),
+            obstacle: archiver.and_then(|it| {
+                it.obstacle(has_store)
+                    .or_else(|| it.why_it_has_not_looked(view))
+            }),
             damaged: damaged
                 .take(MAX_DAMAGED_SHOWN)
                 .map(|object| object.path(directory.group, self.shard))
