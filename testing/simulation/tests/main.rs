@@ -50,6 +50,7 @@ mod stale_surveys;
 mod stalls;
 mod status;
 mod stolen_time;
+mod stops;
 mod stories;
 mod storms;
 mod theft;

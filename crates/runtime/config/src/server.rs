@@ -4,12 +4,18 @@ use std::{
     fs, io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use directory::ServerId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::anycast::{ANYCAST_FILE, Anycast, Family};
+
+/// BGP's usual least time between two updates to another network. `deploy/wrenfield.service` allows for it.
+const ROUTED_STOP_S: u64 = 30;
+/// Time to hand over its leads. Vehicles that send to a server's own address stay for as long as it answers.
+const DIRECT_STOP_S: u64 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -80,6 +86,9 @@ pub struct Tuning {
     pub repair_mib_per_s: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
     pub replace_after_s: u64,
+    /// The longest that a stopping server waits for its vehicles to go elsewhere. See [`Config::stop_within`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stop_within_s: Option<u64>,
     /// The most that the data directory may hold, for a disk that is shared. Left out, it is the whole disk.
     // It leaves the rest of the disk to others. The gain was not measured. Off by default, since a server usually has a
     // disk to itself. Turn it on when the disk is shared. See journal/running-out-of-disk.md.
@@ -99,6 +108,7 @@ impl Default for Tuning {
             handshake_threads: 2,
             repair_mib_per_s: 64,
             replace_after_s: 300,
+            stop_within_s: None,
             capacity_mib: None,
             max_checkpoint_mib: None,
         }
@@ -167,6 +177,15 @@ impl Config {
             .or((!self.anycast.is_empty() && !own.is_unspecified()).then_some(own))
     }
 
+    /// The longest that a graceful stop may take. Unless it is set, only a server that has routes waits for them.
+    pub fn stop_within(&self) -> Duration {
+        let usual = match self.anycast.is_empty() && self.behind_router.is_none() {
+            true => DIRECT_STOP_S,
+            false => ROUTED_STOP_S,
+        };
+        Duration::from_secs(self.tuning.stop_within_s.unwrap_or(usual))
+    }
+
     /// Fails only if a path is not UTF-8.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
@@ -178,6 +197,7 @@ impl Config {
             handshake_threads,
             repair_mib_per_s,
             replace_after_s,
+            stop_within_s,
             capacity_mib,
             max_checkpoint_mib,
         } = self.tuning;
@@ -205,6 +225,10 @@ impl Config {
             (
                 replace_after_s > 0,
                 "set tuning.replace_after_s to 1 or more",
+            ),
+            (
+                stop_within_s.is_none_or(|it| (1..=240).contains(&it)),
+                "set tuning.stop_within_s between 1 and 240, so that a restart ends within the five minutes that `safe-to` reserves",
             ),
             (
                 self.behind_router
@@ -268,6 +292,17 @@ mod tests {
     }
 
     #[test]
+    fn a_stop_waits_for_routes_only_where_there_are_some_or_it_is_told_to() {
+        let limit = |more| load(&format!("{SHORTEST}{more}")).unwrap().stop_within();
+        let routed = limit("[behind_router]\naddresses = ['10.0.0.1']").as_secs();
+        assert_eq!((limit("").as_secs(), routed), (3, 30));
+        assert_eq!(limit("[tuning]\nstop_within_s = 90").as_secs(), 90);
+
+        let unit = include_str!("../../../../deploy/wrenfield.service");
+        assert!(unit.contains(&format!("\nTimeoutStopSec={}\n", routed + 10)));
+    }
+
+    #[test]
     fn a_mistake_is_refused_by_name() {
         for (mistake, named) in [
             ("[tuning]\nturn = 2", "unknown field `turn`"),
@@ -275,6 +310,7 @@ mod tests {
                 "[tuning]\nhandshake_threads = 0",
                 "tuning.handshake_threads",
             ),
+            ("[tuning]\nstop_within_s = 0", "tuning.stop_within_s"),
             ("[behind_router]\naddresses = []", "behind_router.addresses"),
         ] {
             let message = load(&format!("{SHORTEST}{mistake}"))

@@ -20,8 +20,6 @@ use crate::{
     process::{INBOX, Process, VEHICLES},
 };
 
-/// How long a stopping server gets to hand its leaderships over.
-const TRANSFERS_LIMIT: Duration = Duration::from_secs(3);
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
 /// Peers' frames are work that is nearly done, so they must not get less of a turn than new datagrams. This
@@ -53,7 +51,8 @@ pub struct Service<'p> {
     cpu_read_at: Duration,
     health: Option<Health>,
     has_seen_the_group_begin: bool,
-    stop_by: Option<Duration>,
+    /// How often it has been told to stop.
+    stop_signals: u32,
     failure: Option<storage::Failure>,
 }
 
@@ -119,7 +118,7 @@ impl<'p> Service<'p> {
             cpu_read_at: Duration::ZERO,
             health: None,
             has_seen_the_group_begin: false,
-            stop_by: None,
+            stop_signals: 0,
             failure: None,
         })
     }
@@ -147,7 +146,7 @@ impl<'p> Service<'p> {
             } = self.process;
             vehicles.doze(doze_until, clock::now(), pacer.registry(), VEHICLES)?;
             if has_ended {
-                return Ok(match self.failure.filter(|_| self.stop_by.is_none()) {
+                return Ok(match self.failure.filter(|_| self.stop_signals == 0) {
                     Some(failure) => Ended::DiskFailed(failure, Box::new(self.storage)),
                     None if self.server.has_missed_a_restoration() => Ended::MissedRestore,
                     None => Ended::Stopped,
@@ -227,13 +226,15 @@ impl<'p> Service<'p> {
                     }
                 }
                 Input::Call(call) => self.on_call(*call, now),
-                Input::Stop if self.stop_by.is_none() => {
-                    info!("stopping, after handing over leaderships");
-                    self.server.stop();
-                    self.stop_by = Some(now + TRANSFERS_LIMIT);
+                Input::Stop => {
+                    let limit = self.process.config.stop_within();
+                    info!(
+                        ?limit,
+                        "stopping, once its leaderships and its vehicles have moved"
+                    );
+                    self.server.stop(limit);
+                    self.stop_signals += 1;
                 }
-                // Asked twice: the operator will not wait.
-                Input::Stop => self.stop_by = Some(now),
             }
         }
         self.inputs = inputs;
@@ -400,11 +401,8 @@ impl<'p> Service<'p> {
     }
 
     fn has_ended(&self) -> bool {
-        self.failure.is_some()
-            || self.server.has_missed_a_restoration()
-            || self
-                .stop_by
-                .is_some_and(|limit| self.server.has_stopped() || clock::now() >= limit)
+        // An operator who asks twice will not wait.
+        self.failure.is_some() || self.server.has_stopped() || self.stop_signals > 1
     }
 
     fn is_backed_up(&self) -> bool {

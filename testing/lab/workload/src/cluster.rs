@@ -24,6 +24,8 @@ pub struct Cluster {
     pub spread: Option<String>,
     /// How late the router learns that a server came or went.
     pub converge: Duration,
+    /// How long a server has between SIGTERM and SIGKILL.
+    pub stop_grace: Duration,
     pub rekey_period: Duration,
     /// Whether the driver gives the group an archive, in an S3-compatible server of its own.
     // It puts uploads and archived reads under the load. The gain was not measured. Off by default, since its S3 server
@@ -90,6 +92,9 @@ impl Cluster {
             converge: keys
                 .seconds("converge_s")?
                 .unwrap_or(Duration::from_secs(1)),
+            stop_grace: keys
+                .seconds("stop_grace_s")?
+                .unwrap_or(Duration::from_secs(10)),
             rekey_period: keys
                 .optional("rekey_period_s")?
                 .map_or(Duration::from_secs(3600), |Interval(time)| time),

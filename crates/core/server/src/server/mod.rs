@@ -17,6 +17,7 @@ mod ready_set;
 mod replicas;
 mod stalls;
 mod status;
+mod stopping;
 mod turn;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -42,9 +43,6 @@ use crate::{
     shard::Shard,
     slow::SlowServers,
 };
-
-/// A stopping server goes on answering for this long, so that routes leave it before it goes.
-const LINGER: Duration = Duration::from_millis(1500);
 
 pub struct Setup {
     pub me: ServerId,
@@ -95,7 +93,7 @@ pub struct Server {
     last_batch: u64,
     /// As last handed out.
     proofs: Option<Proofs>,
-    stopping_since: Option<Duration>,
+    stopping: Option<stopping::Stopping>,
     output: replication::Output,
     rng: ChaCha12Rng,
 }
@@ -155,7 +153,7 @@ impl Server {
             changes: Vec::new(),
             last_batch: 0,
             proofs: None,
-            stopping_since: None,
+            stopping: None,
             output: replication::Output::default(),
             rng,
         };
@@ -246,21 +244,19 @@ impl Server {
             .on_turn(waited, self.load.reports_applied, now);
     }
 
-    /// Begins a graceful stop: declares itself unhealthy, and transfers its leaderships.
-    pub fn stop(&mut self) {
-        self.stopping_since.get_or_insert(self.cx.now);
+    /// Begins a graceful stop: declares itself unhealthy, transfers its leaderships, and serves until its vehicles have
+    /// gone elsewhere, or for `limit`.
+    pub fn stop(&mut self, limit: Duration) {
+        let stopping = stopping::Stopping::begin(limit, &self.load.counters, self.cx.now);
+        self.stopping.get_or_insert(stopping);
+        self.slow.checks.swamp.decline_for_good();
     }
 
-    /// Nobody would notice if the process ended now.
+    /// Nobody would notice if the process ended now, or the limit of its stop has come.
     pub fn has_stopped(&self) -> bool {
-        let has_handed_over = self
-            .stopping_since
-            .is_some_and(|since| self.cx.now >= since + LINGER)
-            && self
-                .raft_groups
-                .values()
-                .all(|raft_group| raft_group.replica.leading().is_none());
-        has_handed_over || self.has_missed_a_restoration()
+        let leads = || (self.raft_groups.values()).any(|it| it.replica.leading().is_some());
+        (self.stopping.as_ref()).is_some_and(|it| it.is_over(leads(), self.cx.now))
+            || self.has_missed_a_restoration()
     }
 
     fn shards(&self) -> impl Iterator<Item = &Shard> {

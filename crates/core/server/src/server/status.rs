@@ -14,7 +14,7 @@ impl Server {
             .health_monitor
             .health(self.ingress.has_nonces(), &self.cx, &self.rpc);
         match (health, self.slowness()) {
-            _ if self.stopping_since.is_some() => Health::Stopping,
+            _ if self.stopping.is_some() => Health::Stopping,
             _ if self.awaits_migration() && health != Health::Removed => Health::NotFinalised,
             (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
                 if self.slow.may_leave_routes =>

@@ -19,6 +19,7 @@ pub(crate) struct Swamp {
     late_ticks: u8,
     /// For how long it last declined to lead, and until when.
     declined: (Duration, Duration),
+    declines_for_good: bool,
 }
 
 impl Swamp {
@@ -35,7 +36,12 @@ impl Swamp {
     }
 
     pub fn declines_to_lead(&self, now: Duration) -> bool {
-        now < self.declined.1
+        self.declines_for_good || now < self.declined.1
+    }
+
+    /// A stopping server may serve for long enough to be handed its leads back.
+    pub fn decline_for_good(&mut self) {
+        self.declines_for_good = true;
     }
 
     pub fn on_handed_over(&mut self, now: Duration) {

@@ -80,7 +80,7 @@ impl<'env> Stage<'env> {
             (&Action::Stop { how, .. }, Phase::Begin) => {
                 self.surveys.before_stop(run);
                 if how == StopHow::Term {
-                    machine.terminate()
+                    machine.terminate(self.workload.cluster.stop_grace)
                 } else {
                     machine.kill()
                 }?;

@@ -16,7 +16,7 @@ impl Stage<'_> {
             return Ok(());
         }
         server.ask_counters(RETRY);
-        server.machine.locked().terminate()?;
+        (server.machine.locked()).terminate(self.workload.cluster.stop_grace)?;
         self.logbook
             .changed(run, format!("server {} was told to stop", server.name));
         while !server.machine.locked().has_exited()? {

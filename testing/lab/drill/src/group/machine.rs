@@ -11,9 +11,6 @@ use std::{
 use super::disk::Disk;
 use crate::host::{Process, Scratch, remove_if_present};
 
-/// How long a server has between SIGTERM and SIGKILL.
-const TERM_GRACE: Duration = Duration::from_secs(10);
-
 pub struct Machine {
     pub disk: Disk,
     /// What the server keeps in the machine's memory.
@@ -102,12 +99,13 @@ impl Machine {
         Ok(())
     }
 
-    pub fn terminate(&mut self) -> anyhow::Result<()> {
+    /// It is killed if it still runs after `grace`.
+    pub fn terminate(&mut self, grace: Duration) -> anyhow::Result<()> {
         self.watch()?;
         if let Some(process) = &mut self.process {
             process.terminate()?;
             self.state = State::Terminating {
-                kill_at: Instant::now() + TERM_GRACE,
+                kill_at: Instant::now() + grace,
             };
         }
         Ok(())
