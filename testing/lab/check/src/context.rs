@@ -6,7 +6,7 @@ use workload::{ServerName, Timeline, Workload};
 
 use crate::{
     copies::Copies,
-    record::{Note, Record, Time, Unreadable},
+    record::{Lead, Note, Record, Time, Unreadable},
 };
 
 /// Reports are still "disturbed" for this long after the router has caught up with an event's last change.
@@ -26,6 +26,8 @@ pub(crate) struct RunContext<'a> {
     /// For each forced rekey, from when it was issued to when it succeeded.
     pub(crate) rekeys: Vec<Range<Time>>,
     pub(crate) surveys: Vec<Survey<'a>>,
+    /// In order of time.
+    pub(crate) leaders: Vec<(Time, &'a [Lead])>,
     /// In order, and apart from each other.
     disturbed: Vec<Range<Time>>,
     pub(crate) copies: Copies,
@@ -44,12 +46,14 @@ impl<'a> RunContext<'a> {
         } = record;
         let (mut began, mut drained) = (Vec::new(), Vec::new());
         let (mut changes, mut rekeys, mut surveys) = (Vec::new(), Vec::new(), Vec::new());
+        let mut leaders = Vec::new();
         for note in notes {
             match *note {
                 Note::Began { at } => began.push(at),
                 Note::Drained { at } => drained.push(at),
                 Note::Changed { at, run, .. } => changes.push((run, at)),
                 Note::Rekeyed { issued, succeeded } => rekeys.push(issued..succeeded),
+                Note::Leaders { at, ref leads } => leaders.push((at, &leads[..])),
                 Note::Survey {
                     survey,
                     at,
@@ -73,6 +77,8 @@ impl<'a> RunContext<'a> {
         // On separate machines each disk is read where it lies, and each reading notes the same survey.
         surveys.sort_by_key(|survey| (survey.id, survey.at));
         surveys.dedup_by_key(|survey| survey.id);
+
+        leaders.sort_by_key(|(at, _)| *at);
 
         let timeline = workload.timeline();
         let planned = |run: usize| zero + timeline.runs[run].at..zero + timeline.last_change(run);
@@ -98,6 +104,7 @@ impl<'a> RunContext<'a> {
             spans,
             rekeys,
             surveys,
+            leaders,
             copies: Copies::read(record)?,
         })
     }

@@ -23,6 +23,12 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
 pub fn fit_router(config: &mut router::Config, workload: &Workload) -> anyhow::Result<()> {
     config.converge_ms = workload.cluster.converge.as_millis().try_into()?;
+    let in_site = workload.cluster.converge_in_site;
+    config.converge_in_site_ms = in_site.map(|it| it.as_millis().try_into()).transpose()?;
+    config.further = Vec::from_iter(workload.cluster.announcers().map(|sites| router::Further {
+        listen: (config.listen.ip(), 0).into(),
+        sites: sites.into_iter().map(router::Site).collect(),
+    }));
     let has_backlogs = workload
         .events
         .iter()

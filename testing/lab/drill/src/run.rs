@@ -156,6 +156,7 @@ impl Drill {
             surveys: &surveys,
             clock: &clock,
         };
+        stage.note_leaders(LEAD_IN / 2);
         let (drained, [at_zero, at_end]) =
             with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
         stopwatch.lap("playing");
@@ -218,6 +219,7 @@ impl Drill {
             note_site_links(stage)?;
             stage.group.ask_counters();
             let after = stage.group.spent();
+            stage.note_leaders(SAMPLE_EVERY);
             Ok((
                 load.join().expect("a panic ends the drill")?,
                 [before, after],

@@ -18,6 +18,7 @@ use crate::{
     flaps::Flaps,
     queries::Readers,
     remote::lock,
+    routes::Routes,
     worker::Worker,
     world::{MAX_WORKERS, Subjects, World, in_parallel},
 };
@@ -56,11 +57,7 @@ impl<'a> Fleet<'a> {
             remote,
         } = setup;
         let mut router = router::Client::connect(router_control)?;
-        let router::Status {
-            address,
-            bulk_address,
-            ..
-        } = router.status()?;
+        let address = router.status()?.address;
         if !(address.is_ipv4() && address.ip().is_loopback()) {
             return Err(Error::RouterNotLocal(address));
         }
@@ -84,9 +81,8 @@ impl<'a> Fleet<'a> {
                 .iter()
                 .map(|it| Subjects::of(it, workload, &assignment))
                 .collect(),
+            routes: Routes::new(router.status()?, assignment.geography(workload)),
             assignment,
-            router: address,
-            bulk_router: bulk_address.unwrap_or(address),
             remote,
             record,
         });

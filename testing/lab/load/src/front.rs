@@ -24,7 +24,6 @@ const SOCKETS_IN_ORDER: usize = 8;
 const LONG_ONE_IN: usize = 8;
 
 pub struct Front {
-    router: SocketAddr,
     /// Replies all come to the first.
     sockets: Vec<Socket>,
     sends: usize,
@@ -38,16 +37,16 @@ pub struct Front {
 }
 
 impl Front {
-    pub fn new(router: SocketAddr) -> io::Result<Self> {
-        Self::with(router, SOCKETS, 1)
+    pub fn new() -> io::Result<Self> {
+        Self::with(SOCKETS, 1)
     }
 
     /// For vehicles that have many packets under way.
-    pub fn in_order(router: SocketAddr) -> io::Result<Self> {
-        Self::with(router, SOCKETS_IN_ORDER, SOCKETS_IN_ORDER)
+    pub fn in_order() -> io::Result<Self> {
+        Self::with(SOCKETS_IN_ORDER, SOCKETS_IN_ORDER)
     }
 
-    fn with(router: SocketAddr, sockets: usize, queues: usize) -> io::Result<Self> {
+    fn with(sockets: usize, queues: usize) -> io::Result<Self> {
         let options = Options {
             gso: true,
             gro: true,
@@ -55,7 +54,6 @@ impl Front {
         };
         let sockets = (0..sockets).map(|_| Socket::bind((Ipv4Addr::LOCALHOST, 0).into(), options));
         Ok(Self {
-            router,
             sockets: sockets.collect::<io::Result<_>>()?,
             sends: 0,
             outgoing: (0..queues).map(|_| Outgoing::default()).collect(),
@@ -65,7 +63,7 @@ impl Front {
         })
     }
 
-    pub fn push(&mut self, from: SocketAddr, datagram: &[u8]) {
+    pub fn push(&mut self, from: SocketAddr, router: SocketAddr, datagram: &[u8]) {
         let mut header = Header {
             source: from,
             destination: self.sockets[0].local_addr(),
@@ -75,7 +73,7 @@ impl Front {
         self.longest = self.longest.max(datagram.len());
         self.long += usize::from(datagram.len() > USUAL_PAYLOAD_BYTES);
         let queue = FixedState::default().hash_one(from.ip()) as usize % self.outgoing.len();
-        self.outgoing[queue].push(self.router, None, &[&header, zeros, datagram]);
+        self.outgoing[queue].push(router, None, &[&header, zeros, datagram]);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,12 +104,14 @@ impl Front {
     }
 }
 
-/// Each reply, and the address that it is for.
-pub fn replies(incoming: &Incoming) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+/// Each reply, after the addresses that it is from and for.
+pub fn replies(incoming: &Incoming) -> impl Iterator<Item = ([SocketAddr; 2], &[u8])> {
     incoming
         .iter()
         .filter_map(|datagram| match proxy::parse(datagram.bytes) {
-            Ok(Message::Relayed { header, payload }) => Some((header.destination, payload)),
+            Ok(Message::Relayed { header, payload }) => {
+                Some(([datagram.from, header.destination], payload))
+            }
             _ => None,
         })
 }

@@ -19,6 +19,7 @@ mod link;
 mod outbox;
 mod queries;
 mod remote;
+mod routes;
 mod schedule;
 mod setup;
 mod wheel;

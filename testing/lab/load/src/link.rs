@@ -44,8 +44,17 @@ impl Fate {
 
 #[derive(Clone, Copy)]
 pub enum Way {
-    ToRouter { from: SocketAddr, is_bulk: bool },
-    ToVehicle { seat: Seat, at: SocketAddr },
+    /// `place` is that of the group's address, in the vehicle's list.
+    ToRouter {
+        from: SocketAddr,
+        place: u8,
+        is_bulk: bool,
+    },
+    ToVehicle {
+        seat: Seat,
+        place: u8,
+        at: SocketAddr,
+    },
 }
 
 impl Way {

@@ -1,11 +1,11 @@
 //! What a driver's threads share, and how they are started.
 
-use std::{io, net::SocketAddr, path::Path, thread};
+use std::{io, path::Path, thread};
 
 use check::record::Writer;
 use workload::{QueryStream, Timeline, Vehicle, Workload};
 
-use crate::{Error, Remote, Slice, assignment::Assignment};
+use crate::{Error, Remote, Slice, assignment::Assignment, routes::Routes};
 
 pub const MAX_WORKERS: u32 = 16;
 
@@ -17,10 +17,7 @@ pub struct World<'a> {
     pub assignment: Assignment,
     /// For each stream of queries.
     pub subjects: Vec<Subjects>,
-    /// The anycast address.
-    pub router: SocketAddr,
-    /// The router's address for vehicles with a backlog.
-    pub bulk_router: SocketAddr,
+    pub routes: Routes,
     pub remote: Remote,
     pub record: &'a Path,
 }

@@ -8,6 +8,8 @@ use crate::{
 };
 
 const MAX_SITES: Site = 60;
+/// Enough that two dark sites leave one.
+const FURTHER_ADDRESSES: u16 = 3;
 const MAX_SERVERS: usize = 60 * 8;
 
 #[derive(Clone, Debug)]
@@ -26,6 +28,10 @@ pub struct Cluster {
     pub converge: Duration,
     /// How long a server has between SIGTERM and SIGKILL.
     pub stop_grace: Duration,
+    /// The same within a site that has another server to use, if that is sooner.
+    pub converge_in_site: Option<Duration>,
+    /// How many addresses there are beside the one that every site announces.
+    pub further_addresses: u16,
     pub rekey_period: Duration,
     /// Whether the driver gives the group an archive, in an S3-compatible server of its own.
     // It puts uploads and archived reads under the load. The gain was not measured. Off by default, since its S3 server
@@ -75,6 +81,13 @@ impl Cluster {
             "`site_zones` has more names than there are sites",
         )?;
 
+        let further_addresses = keys.optional("further_addresses")?;
+        let further_addresses = further_addresses.unwrap_or(FURTHER_ADDRESSES.min(sites));
+        keys.ensure(
+            further_addresses <= FURTHER_ADDRESSES.min(sites),
+            format!("`further_addresses` is at most {FURTHER_ADDRESSES}, and at most `sites`"),
+        )?;
+
         let archive = keys.optional("archive")?.unwrap_or(false);
         let archive_after = keys.seconds("archive_after_s")?;
 
@@ -95,6 +108,8 @@ impl Cluster {
             stop_grace: keys
                 .seconds("stop_grace_s")?
                 .unwrap_or(Duration::from_secs(10)),
+            converge_in_site: keys.seconds("converge_in_site_s")?,
+            further_addresses,
             rekey_period: keys
                 .optional("rekey_period_s")?
                 .map_or(Duration::from_secs(3600), |Interval(time)| time),
@@ -132,6 +147,12 @@ impl Cluster {
                 .clone()
                 .map(move |number| ServerName { site, number })
         })
+    }
+
+    /// The sites that announce each further address. They take turns, so that neighbours differ.
+    pub fn announcers(&self) -> impl Iterator<Item = Vec<Site>> + use<> {
+        let (sites, count) = (self.sites, self.further_addresses);
+        (1..=count).map(move |first| (first..=sites).step_by(count.into()).collect())
     }
 
     pub fn rtt(&self, a: Site, b: Site) -> Duration {

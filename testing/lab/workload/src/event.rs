@@ -66,6 +66,10 @@ pub enum Action {
         disk: Disk,
     },
     Pause,
+    Starve {
+        /// Of the CPU that it was using.
+        share: f64,
+    },
     SlowDisk {
         sync: Duration,
     },
@@ -245,6 +249,9 @@ impl Action {
                 disk: Disk::parse(keys)?,
             },
             "pause" => Self::Pause,
+            "starve" => Self::Starve {
+                share: amount(keys, "share")?,
+            },
             "slow_disk" => Self::SlowDisk {
                 sync: keys.required::<Millis>("sync_ms")?.0,
             },
@@ -297,7 +304,7 @@ impl Action {
             _ => {
                 return Err(keys.invalid(
                     "`do` must be flap, link, rebind, offline, reboot, pace, replay, junk, rekey, stop, pause, \
-                     slow_disk, slow_net, wan, clock, partition, archive_down, add, remove, upgrade or finalise",
+                     starve, slow_disk, slow_net, wan, clock, partition, archive_down, add, remove, upgrade or finalise",
                 ));
             }
         })
@@ -320,13 +327,26 @@ impl Action {
             Self::Stop { .. } | Self::SlowDisk { .. } | Self::SlowNet(_) | Self::Clock { .. } => {
                 [No, Must, May, May]
             }
-            Self::Pause => [No, Must, Must, May],
+            Self::Pause | Self::Starve { .. } => [No, Must, Must, May],
             Self::Partition { .. } => [No, Must, Must, No],
             Self::Wan { .. } => [No, No, May, No],
             Self::ArchiveDown => [No, No, Must, No],
             Self::Add { .. } | Self::Finalise => [No, No, No, No],
             Self::Upgrade => [No, Must, No, May],
         }
+    }
+
+    /// Whether it harms the servers that it names, so that those who depend on them are its victims.
+    pub fn has_victims(&self) -> bool {
+        matches!(
+            self,
+            Self::Stop { .. }
+                | Self::Pause
+                | Self::Starve { .. }
+                | Self::SlowDisk { .. }
+                | Self::SlowNet(_)
+                | Self::Partition { .. }
+        )
     }
 
     /// Whether it befalls its targets one by one, rather than as a whole.

@@ -23,9 +23,24 @@ pub struct Group {
     pub hold: Duration,
     /// Whether its reports say when they were made.
     pub times: bool,
+    pub firmware: Firmware,
     /// A vehicle starts, with no session, at a uniform time between these. `None`: it has shaken hands
     /// before time 0.
     pub start: Option<[Duration; 2]>,
+}
+
+/// How a vehicle goes about a late ack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Firmware {
+    /// Early copies, by other ports and addresses.
+    #[default]
+    Current,
+    /// The same, on a modem that has one socket.
+    OneSocket,
+    /// It backs off, on one path.
+    #[serde(rename = "0.3.0")]
+    Released,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,6 +99,7 @@ impl Group {
                 .optional("hold_s")?
                 .map_or(Duration::ZERO, |Seconds(it)| it),
             times: keys.optional("times")?.unwrap_or(false),
+            firmware: keys.optional("firmware")?.unwrap_or_default(),
             start,
         })
     }

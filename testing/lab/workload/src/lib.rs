@@ -27,7 +27,7 @@ use std::{
 
 pub use cluster::Cluster;
 pub use event::{Action, ClockOf, Disk, Event, JunkKind, SlowNet, StopHow};
-pub use fleet::{Arrivals, Group, QueryStream, VehicleFilter};
+pub use fleet::{Arrivals, Firmware, Group, QueryStream, VehicleFilter};
 pub use link::{Link, LinkOverride};
 pub use mail::Mail;
 pub use numbers::{Site, Vehicle};

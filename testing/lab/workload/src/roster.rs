@@ -103,7 +103,9 @@ impl Roster<'_> {
             Action::Rekey if run.servers.len() != 1 => {
                 return Err("`servers` must name exactly one server".to_owned());
             }
-            Action::Stop { .. } | Action::Pause => self.take_down(event, run)?,
+            Action::Stop { .. } | Action::Pause | Action::Starve { .. } => {
+                self.take_down(event, run)?
+            }
             Action::SlowDisk { .. } | Action::SlowNet(_) => {
                 self.hold_up_repair(event.lasts.map_or(Duration::MAX, |lasts| run.at + lasts))
             }

@@ -5,15 +5,15 @@ use std::time::Duration;
 use serde::Serialize;
 use workload::{Action, ClockOf, Disk, Event, Run, ServerName, Workload};
 
-use super::Second;
+use super::{
+    Second,
+    victims::{AFTERMATH_S, Lost, Victims},
+};
 use crate::context::RunContext;
 
 /// A queue is normal if it holds no more than the reports of this long, plus a round trip. The run's own usual
 /// queue would be no yardstick: a group that is behind from start to finish would pass for recovered at once.
 const NORMAL_WAIT: Duration = Duration::from_millis(250);
-
-/// Long enough for a server that has come back to be handed its leaderships again.
-const AFTERMATH_S: f64 = 10.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Fault {
@@ -28,39 +28,56 @@ pub struct Fault {
     /// How long after the heal the queue was first seen to be normal, to the next whole second of the run.
     /// `None` if it was not healed, or the queue never was.
     pub queue_normal_after_s: Option<f64>,
-    /// Among the reports due from its start until [`AFTERMATH_S`] after its last change.
+    /// Among the reports due from the second before its start until [`AFTERMATH_S`] after its last change, or
+    /// until the second before a later event.
     pub worst_second_p99_ms: Option<f64>,
+    /// The same, among the vehicles whose receiver it struck as it began, and those of which it struck only the leader.
+    pub lost_receiver_p99_ms: Option<f64>,
+    pub lost_leader_p99_ms: Option<f64>,
 }
 
-pub(super) fn list(context: &RunContext, seconds: &[Second]) -> Vec<Fault> {
+pub(super) fn list(context: &RunContext, seconds: &[Second], victims: &Victims) -> Vec<Fault> {
     let normal = normal_queue(context.workload, seconds);
     let runs = context.timeline.runs.iter().zip(&context.spans);
-    runs.map(|(run, span)| {
-        let event = &context.workload.events[run.event];
-        let until_s = context.seconds(span.end);
-        // The record ends when the queue does, so its last second stands for all later ones.
-        let after = &seconds[(until_s as usize).min(seconds.len().saturating_sub(1))..];
-        let recovered = after
-            .iter()
-            .find(|second| online_queue(second) <= normal)
-            .filter(|_| event.lasts.is_some());
-        let felt = context.seconds(span.start) as usize..(until_s + AFTERMATH_S) as usize;
-        let p99s = seconds
-            .iter()
-            .filter(|it| felt.contains(&it.second))
-            .filter_map(|it| it.p99_ms);
-        Fault {
-            worst_second_p99_ms: p99s.reduce(f64::max),
-            event: run.event + 1,
-            what: describe(event, run),
-            from_s: context.seconds(span.start),
-            until_s,
-            healed: event.lasts.is_some(),
-            queue_normal_after_s: recovered
-                .map(|it| (((it.second + 1) as f64 - until_s).max(0.0) * 1e3).round() / 1e3),
-        }
-    })
-    .collect()
+    runs.enumerate()
+        .map(|(nth, (run, span))| {
+            let event = &context.workload.events[run.event];
+            let until_s = context.seconds(span.end);
+            // The record ends when the queue does, so its last second stands for all later ones.
+            let after = &seconds[(until_s as usize).min(seconds.len().saturating_sub(1))..];
+            let recovered = after
+                .iter()
+                .find(|second| online_queue(second) <= normal)
+                .filter(|_| event.lasts.is_some());
+            let from_s = context.seconds(span.start);
+            let starts = context.spans.iter().map(|it| context.seconds(it.start));
+            // Reports that fall due in the second before a fault feel it too.
+            let next_s =
+                (starts.map(|start| start - 1.0)).filter(|&next| next >= until_s.max(from_s + 1.0));
+            let felt_until_s = next_s.fold(until_s + AFTERMATH_S, f64::min);
+            let felt = (from_s - 1.0) as usize..felt_until_s as usize;
+            let among = |lost| {
+                let until = Duration::from_secs_f64((felt_until_s - from_s).floor());
+                victims.worst_second_p99_ms(nth, lost, until)
+            };
+            let p99s = seconds
+                .iter()
+                .filter(|it| felt.contains(&it.second))
+                .filter_map(|it| it.p99_ms);
+            Fault {
+                worst_second_p99_ms: p99s.reduce(f64::max),
+                lost_receiver_p99_ms: among(Lost::Receiver),
+                lost_leader_p99_ms: among(Lost::LeaderAlone),
+                event: run.event + 1,
+                what: describe(event, run),
+                from_s,
+                until_s,
+                healed: event.lasts.is_some(),
+                queue_normal_after_s: recovered
+                    .map(|it| (((it.second + 1) as f64 - until_s).max(0.0) * 1e3).round() / 1e3),
+            }
+        })
+        .collect()
 }
 
 /// No group can help a vehicle that is offline.
@@ -96,6 +113,7 @@ fn describe(event: &Event, run: &Run) -> String {
         } => "per packet".to_owned(),
         Action::Pace { factor } => format!("x{factor}"),
         Action::Replay { copies, age, .. } => format!("x{copies}, {} s old", age.as_secs_f64()),
+        Action::Starve { share } => format!("{servers} x{share}"),
         Action::Junk { kind, .. } => format!("{kind:?}"),
         Action::Stop { how, disk } => match (disk, event.lasts) {
             (_, None) => format!("{servers} ({how:?}, for good)"),

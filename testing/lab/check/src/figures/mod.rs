@@ -6,6 +6,7 @@ mod distribution;
 mod faults;
 mod site_links;
 mod traffic;
+mod victims;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -75,6 +76,8 @@ pub struct Figures {
     pub attacks: BTreeMap<AttackKind, u64>,
     pub bytes_from_attackers: u64,
     pub bytes_to_attackers: u64,
+    /// Planned handovers included. In a run with no fault and no move, every one was needless.
+    pub elections: Option<u64>,
     pub faults: Vec<Fault>,
     pub per_second: Vec<Second>,
 }
@@ -92,6 +95,8 @@ pub struct Queries {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct PerReport {
+    /// From vehicles, hellos aside.
+    pub packets: Option<f64>,
     /// On the vehicle link, both ways.
     pub datagrams: Option<f64>,
     pub link_bytes: Option<f64>,
@@ -234,6 +239,7 @@ impl Tally {
                 .map(|[.., dropped]| dropped)
                 .reduce(u64::saturating_add),
             per_report: PerReport {
+                packets: ratio(traffic.packets, acked),
                 datagrams: ratio(traffic.datagrams, acked),
                 link_bytes: ratio(traffic.bytes, acked),
                 radio_bytes: ratio(traffic.bytes + IP_AND_UDP_BYTES * traffic.datagrams, acked),
@@ -261,7 +267,8 @@ impl Tally {
             attacks: traffic.attacks,
             bytes_from_attackers: traffic.bytes_from_attackers,
             bytes_to_attackers: traffic.bytes_to_attackers,
-            faults: faults::list(context, &per_second),
+            elections: victims::elections(context.notes),
+            faults: faults::list(context, &per_second, &waits.victims),
             per_second,
         }
     }

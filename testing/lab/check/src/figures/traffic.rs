@@ -14,6 +14,7 @@ pub(super) struct Traffic {
     pub(super) vehicles: u64,
     pub(super) handshakes: u64,
     pub(super) told_busy: u64,
+    pub(super) packets: u64,
     pub(super) datagrams: u64,
     pub(super) bytes: u64,
     pub(super) payload_bytes: u64,
@@ -48,6 +49,7 @@ impl Traffic {
                     first_seq,
                     ..
                 }) => {
+                    self.packets += 1;
                     self.add_datagram(bytes);
                     if reports == 1 {
                         let counter = history.counter_of(first_seq).unwrap_or(0);
@@ -107,6 +109,7 @@ impl Traffic {
         self.vehicles += other.vehicles;
         self.handshakes += other.handshakes;
         self.told_busy += other.told_busy;
+        self.packets += other.packets;
         self.datagrams += other.datagrams;
         self.bytes += other.bytes;
         self.payload_bytes += other.payload_bytes;

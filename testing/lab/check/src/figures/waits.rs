@@ -4,7 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use serde::Serialize;
 
-use super::distribution::{Distribution, Summary};
+use super::{
+    distribution::{Distribution, Summary},
+    victims::{self, Harm, Victims},
+};
 use crate::{
     context::RunContext,
     history::History,
@@ -43,6 +46,7 @@ pub(super) struct Waits {
     pub(super) all: ByClass<Distribution>,
     pub(super) without_loss: ByClass<Distribution>,
     pub(super) urgent: Distribution,
+    pub(super) victims: Victims,
     seconds: Vec<SecondTally>,
     first_return: Option<Time>,
     last_backlog_ack: Option<Time>,
@@ -69,11 +73,15 @@ struct Queue {
     in_backlog: bool,
     returned: Time,
     last_loss: Option<Time>,
+    harms: Vec<Harm>,
 }
 
 impl Waits {
     pub(super) fn vehicle(&mut self, context: &RunContext, history: &History) {
-        let mut queue = Queue::default();
+        let mut queue = Queue {
+            harms: victims::harms(context, history),
+            ..Queue::default()
+        };
         for item in history
             .seen
             .iter()
@@ -147,6 +155,7 @@ impl Waits {
             self.last_backlog_ack = self.last_backlog_ack.max(Some(until));
         } else {
             self.second(context, due).waits.add_time(wait);
+            self.victims.add(&queue.harms, due, wait);
         }
     }
 
@@ -164,6 +173,7 @@ impl Waits {
     pub(super) fn merge(&mut self, other: Self) {
         self.all.merge(&other.all);
         self.urgent.merge(&other.urgent);
+        self.victims.merge(&other.victims);
         self.without_loss.merge(&other.without_loss);
         for (nth, theirs) in other.seconds.iter().enumerate() {
             let ours = self.nth_second(nth);

@@ -12,7 +12,7 @@ mod time;
 mod writer;
 
 pub use mail::{Digest, Mail, Standing};
-pub use note::{DiskTotals, LinkTotals, Note, QueueTotals, Usage, WanTotals};
+pub use note::{DiskTotals, Lead, LinkTotals, Note, QueueTotals, Usage, WanTotals};
 pub use observation::{
     Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned,
     Seal, Seen, digest,

@@ -1,6 +1,7 @@
 //! What a driver sees seldom. These are JSON lines, so that whoever injects faults on other machines can
 //! write their own.
 
+use directory::Bucket;
 use serde::{Deserialize, Serialize};
 use workload::ServerName;
 
@@ -41,6 +42,11 @@ pub enum Note {
         server: ServerName,
         how: String,
     },
+    /// Around time 0, before faults, and at the end.
+    Leaders {
+        at: Time,
+        leads: Vec<Lead>,
+    },
     Usage(Usage),
     /// `vehicle` is one of those in `[commands]`. Notes of this kind are written in order of time.
     Mail {
@@ -80,6 +86,17 @@ pub enum Note {
         at: Time,
         unread: Vec<ServerName>,
     },
+}
+
+/// Who leads one log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lead {
+    pub log: String,
+    pub term: u64,
+    pub leader: Option<ServerName>,
+    /// `None` unless it is a shard that has not been split.
+    pub sessions: Option<Bucket>,
 }
 
 /// What one server used, over all its restarts, from time 0 to the end of the drain.

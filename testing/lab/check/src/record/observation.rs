@@ -59,6 +59,8 @@ pub enum Seen {
     },
     /// Its ack came too late, so it took this position from a welcome instead.
     WelcomedAt(Position),
+    /// From now on, calm routes would lead what it sends to this server, by its site and number.
+    Aimed(u16, u16),
 }
 
 /// Tells apart the keys that one session has had.

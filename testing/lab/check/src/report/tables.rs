@@ -123,6 +123,7 @@ impl Verdict {
             ),
             ("worst second's p99, ms", number(it.worst_second_p99_ms)),
             ("backlog cleared, s", number(it.backlog_cleared_s)),
+            ("elections", bytes(it.elections)),
             ("handshakes", whole(it.handshakes)),
             ("packets told to retry later", whole(it.told_busy)),
             (
@@ -225,6 +226,8 @@ impl Verdict {
                 "at, s",
                 "queue normal after, s",
                 "worst second's p99, ms",
+                "lost receiver",
+                "lost leader",
             ]
             .map(String::from)
             .into(),
@@ -243,6 +246,8 @@ impl Verdict {
                         format!("{:.1}", fault.until_s),
                         after,
                         number(fault.worst_second_p99_ms),
+                        number(fault.lost_receiver_p99_ms),
+                        number(fault.lost_leader_p99_ms),
                     ]
                 }),
         );

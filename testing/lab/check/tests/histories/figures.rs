@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use directory::Bucket;
 use serde_json::{Value, json};
-use wrenfield_check::record::{Asked, Note, Query, Seen};
+use wrenfield_check::record::{Asked, Lead, Note, Query, Seen};
 
-use crate::history::{History, VAN, key, server, time};
+use crate::history::{History, VAN, key, server, session, time};
 
 fn result(history: &History) -> Value {
     serde_json::to_value(history.judge()).unwrap()
@@ -283,4 +284,33 @@ fn errors_of_queries_are_counted_by_reason_whatever_their_numbers() {
             .to_string()
             .contains(r#"3 of 3 failed, 2 with "server # busy""#)
     );
+}
+
+#[test]
+fn victims_are_told_by_where_they_sent_and_who_led_as_the_fault_began() {
+    let mut history = History::empty();
+    let led_by = |at, term, leader| Note::Leaders {
+        at: time(at),
+        leads: vec![Lead {
+            log: "shard 7".to_owned(),
+            term,
+            leader: Some(leader),
+            sessions: Some(Bucket::whole(session(VAN).prefix())),
+        }],
+    };
+    let (near, dark) = (server(1, 1), server(3, 2));
+    let leaders = [(0, 2, near), (19_500, 3, dark), (60_000, 5, near)];
+    (history.notes).extend(leaders.map(|(at, term, leader)| led_by(at, term, leader)));
+    // The van has just moved to the site that is cut off at 20 s. It then steps round that.
+    let aims = [(0, 0, 1), (0, VAN, 1), (20_100, VAN, 3), (20_300, VAN, 2)];
+    (history.seen).extend(aims.map(|(at, vehicle, site)| (at, vehicle, Seen::Aimed(site, 1))));
+    history.report(10_000, VAN, key(0, 0), 0, 900);
+    history.report(20_100, VAN, key(0, 0), 1, 400);
+    history.report(20_200, 0, key(0, 0), 0, 200);
+
+    let expected = json!({
+        "faults.0.lost_receiver_p99_ms": 400.0, "faults.0.lost_leader_p99_ms": 200.0, "elections": 3,
+        "per_report.packets": 1.0,
+    });
+    assert_has(&result(&history), expected);
 }

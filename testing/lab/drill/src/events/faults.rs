@@ -30,6 +30,12 @@ impl<'env> Stage<'env> {
         let mut settings = Settings::default();
         for Step { at, run, phase, .. } in steps {
             let action = &self.timeline.event_of(run).action;
+            if let Action::Starve { share } = *action {
+                if phase == Phase::Begin {
+                    self.starve(server, run, at, share)?;
+                }
+                continue;
+            }
             let is_stop = matches!((action, phase), (Action::Stop { .. }, Phase::Begin));
             for ahead in LAST_CALLS {
                 if is_stop && self.clock.now() + ahead < at && self.clock.sleep_until(at - ahead) {

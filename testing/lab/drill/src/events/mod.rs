@@ -3,8 +3,10 @@
 mod clock;
 mod commands;
 mod faults;
+mod leaders;
 mod mail;
 mod site_links;
+mod starvation;
 mod upgrade;
 
 use std::{
@@ -76,6 +78,7 @@ impl<'env> Stage<'env> {
         if let Some(mail) = self.workload.mail {
             spawner.hire(move || mail::play(self, mail));
         }
+        spawner.hire(move || self.note_leaders_before_faults());
         spawner.hire(move || self.partition(partitions));
         spawner.hire(move || self.silence_the_archive(archive_outages));
     }
@@ -151,6 +154,7 @@ pub fn befalls_servers(event: &Event) -> bool {
         Action::Upgrade | Action::Finalise => true,
         Action::Stop { .. }
         | Action::Pause
+        | Action::Starve { .. }
         | Action::SlowDisk { .. }
         | Action::Partition { .. } => true,
         Action::SlowNet(_) | Action::Wan { .. } | Action::ArchiveDown => true,

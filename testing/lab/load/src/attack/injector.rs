@@ -36,7 +36,7 @@ impl Injector {
         Ok(Self {
             socket: Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), Options::default())?,
             outgoing: Outgoing::default(),
-            anycast: world.router,
+            anycast: world.routes.address(0, false),
             next_source: world.lane(worker),
             lanes: world.lanes(),
             shots: VecDeque::new(),
@@ -77,7 +77,7 @@ impl Injector {
         }
         self.socket.send(&mut self.outgoing);
         let count = self.socket.receive(incoming)?;
-        for (address, payload) in front::replies(incoming) {
+        for ([_, address], payload) in front::replies(incoming) {
             if let Some(source) = number_of(address) {
                 self.on_answer(source, payload, record);
             }

@@ -83,7 +83,10 @@ impl Worker<'_> {
 
     fn reboot(&mut self, seat: Seat, at: Time) {
         // A reboot consumes the vehicle, so it leaves its seat for a moment.
-        let member = self.members.swap_remove(seat as usize).rebooted();
+        let member = self
+            .members
+            .swap_remove(seat as usize)
+            .rebooted(self.world.workload);
         self.record.vehicle(at, member.number, &Seen::Rebooted);
         let last = self.members.len();
         self.members.push(member);

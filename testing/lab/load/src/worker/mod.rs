@@ -26,7 +26,7 @@ use crate::{
     attack::Attackers,
     draws::Stream,
     front::{self, Front},
-    link::InFlight,
+    link::{InFlight, Way},
     wheel::{TICK, Wheel},
     world::World,
 };
@@ -95,8 +95,8 @@ impl<'a> Worker<'a> {
         Ok(Self {
             wheel: Wheel::new(origin, members.len()),
             put_off: PutOff::new(members.len()),
-            front: Front::new(world.router)?,
-            bulk_front: Front::in_order(world.bulk_router)?,
+            front: Front::new()?,
+            bulk_front: Front::in_order()?,
             in_flight: InFlight::default(),
             attackers: Attackers::new(&world, number, handshake_key)?,
             chance: Stream::Link.rng(workload, world.lane(number).into()),
@@ -245,17 +245,17 @@ impl<'a> Worker<'a> {
 
     fn on_replies(&mut self, incoming: &Incoming) {
         let (world, number) = (self.world.clone(), self.number);
-        let ours = front::replies(incoming).filter_map(|(address, datagram)| {
-            Some((
-                world.assignment.seat(number, address.ip())?,
-                address,
-                datagram,
-            ))
+        let ours = front::replies(incoming).filter_map(|([from, at], datagram)| {
+            let (seat, place) = (
+                world.assignment.seat(number, at.ip())?,
+                world.routes.place_of(from),
+            );
+            Some((seat, Way::ToVehicle { seat, place, at }, datagram))
         });
         for replies in Vec::from_iter(ours).chunks(BATCH) {
             self.prefetch(replies.iter().map(|(seat, ..)| *seat));
-            for &(seat, address, datagram) in replies {
-                self.on_reply(seat, address, datagram);
+            for &(seat, way, datagram) in replies {
+                self.on_reply(seat, way, datagram);
             }
         }
     }

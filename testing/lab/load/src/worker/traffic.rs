@@ -1,9 +1,9 @@
 //! A report's way through a worker: it falls due, is sent across the link, and its ack comes back.
 
-use std::{net::SocketAddr, time::Duration};
+use std::time::Duration;
 
 use check::record::{Datagram, Key, Packet, Seen, Time};
-use vehicle::{Event, Sent, Transmit};
+use vehicle::{Event, Path, Sent, Transmit};
 use wire::{MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, Outcome};
 
 use super::Worker;
@@ -133,18 +133,26 @@ impl Worker<'_> {
     pub(super) fn transmit(&mut self, seat: Seat, now: Time) {
         let buffer = &mut [0; MAX_DATAGRAM_BYTES];
         while let vehicle = &mut self.members[seat as usize].vehicle
-            && let Some(Transmit { len, sent, .. }) =
+            && let Some(Transmit { len, sent, path }) =
                 vehicle.poll_transmit(now.since(self.origin), &mut self.entropy, buffer)
         {
-            self.send(seat, sent, &buffer[..len], now);
+            self.send(seat, sent, path, &buffer[..len], now);
         }
         self.set_alarm(seat);
     }
 
-    fn send(&mut self, seat: Seat, sent: Sent, datagram: &[u8], now: Time) {
-        let member = &self.members[seat as usize];
+    fn send(&mut self, seat: Seat, sent: Sent, path: Path, datagram: &[u8], now: Time) {
+        let member = &mut self.members[seat as usize];
+        let (from, place) = (member.open(path), path.address);
+        if member.last_way.replace((from.port(), place)) != Some((from.port(), place))
+            && let Some(server) = (self.world.routes).calm_receiver(from, place, &mut self.chance)
+        {
+            let seen = Seen::Aimed(server.site, server.number);
+            self.record.vehicle(now, member.number, &seen);
+        }
         let way = Way::ToRouter {
-            from: member.address,
+            from,
+            place,
             is_bulk: member.has_backlog && !member.has_urgent(),
         };
         let fate = self.cross_link(seat, way, datagram, now);
@@ -186,14 +194,14 @@ impl Worker<'_> {
     }
 
     /// A server's datagram has come from the router, to the far end of the link.
-    pub(super) fn on_reply(&mut self, seat: Seat, address: SocketAddr, datagram: &[u8]) {
+    pub(super) fn on_reply(&mut self, seat: Seat, way: Way, datagram: &[u8]) {
         let (member, now) = (&mut self.members[seat as usize], Time::now());
         let seen = Seen::Reply(
             Datagram::new(datagram),
             member.decoder.read(datagram, &member.vehicle, now),
         );
         self.record.vehicle(now, member.number, &seen);
-        self.cross_link(seat, Way::ToVehicle { seat, at: address }, datagram, now);
+        self.cross_link(seat, way, datagram, now);
     }
 
     fn cross_link(&mut self, seat: Seat, way: Way, datagram: &[u8], now: Time) -> Fate {
@@ -220,24 +228,40 @@ impl Worker<'_> {
         match way {
             Way::ToRouter {
                 from,
-                is_bulk: false,
-            } => self.front.push(from, datagram),
-            Way::ToRouter { from, .. } => self.bulk_front.push(from, datagram),
-            Way::ToVehicle { seat, at } => {
+                place,
+                is_bulk,
+            } => {
+                let front = if is_bulk {
+                    &mut self.bulk_front
+                } else {
+                    &mut self.front
+                };
+                front.push(from, self.world.routes.address(place, is_bulk), datagram);
+            }
+            Way::ToVehicle { seat, place, at } => {
                 let member = &self.members[seat as usize];
-                if member.address == at && !member.is_offline() {
-                    self.deliver(seat, datagram);
+                if let Some(port) = member.port_at(at).filter(|_| !member.is_offline()) {
+                    self.deliver(
+                        seat,
+                        Path {
+                            address: place,
+                            port,
+                        },
+                        datagram,
+                    );
                 }
             }
         }
     }
 
-    fn deliver(&mut self, seat: Seat, datagram: &[u8]) {
+    fn deliver(&mut self, seat: Seat, path: Path, datagram: &[u8]) {
         let (member, now) = (&mut self.members[seat as usize], Time::now());
-        let event =
-            member
-                .vehicle
-                .handle_datagram(now.since(self.origin), &mut self.entropy, datagram);
+        let event = member.vehicle.handle_datagram_on(
+            Some(path),
+            now.since(self.origin),
+            &mut self.entropy,
+            datagram,
+        );
         match event.expect("the outbox cannot fail") {
             Event::Welcomed { .. } => {
                 self.record.vehicle(now, member.number, &Seen::Welcomed);
