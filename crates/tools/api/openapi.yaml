@@ -603,6 +603,16 @@ paths:
         content: { application/json: { schema: { type: object } } }
       responses: *command
 
+  /v1/addresses:
+    put:
+      operationId: publishAddresses
+      summary: Replace the root's signed list of the addresses that vehicles send to
+      description: Use `wrenfield addresses publish`. A list whose serial is below the present one's changes nothing.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object } } }
+      responses: *command
+
   /v1/archive/probe:
     post:
       operationId: probeArchive

@@ -19,6 +19,7 @@ VANS = "read", "rekeyed", "revoked", "erased", "refitted", "bridged"
 # Only the root key can make their bodies, so these get no further than the parser.
 SIGNED = (
     "PUT /v1/mandate",
+    "PUT /v1/addresses",
     "POST /v1/bootstrap",
     "POST /v1/rekey/fresh",
     "POST /v1/recover",

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
 use crate::{
-    CredentialList, GroupVersion, Identity, Mandate, PrefixClaims, Restoration, Roots, ServerId,
-    UnsafeRecoveries, since_v2,
+    CredentialList, GroupVersion, Identity, Mandate, PrefixClaims, Published, Restoration, Roots,
+    ServerId, UnsafeRecoveries, since_v2,
 };
 
 pub trait Statement: Serialize {
@@ -101,6 +101,7 @@ impl Statement for UnsafeRecoveries {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")] // This is the JSON form. `signed_encoding` has the other.
 pub struct Statements {
     /// A key from each root after the first, by which it names its own successor. The last of them has signed
     /// all the rest of these. Vehicles that slept through a rollover are shown them.
@@ -119,6 +120,8 @@ pub struct Statements {
         skip_serializing_if = "since_v2::is_left_out"
     )]
     pub mandate: Option<Box<Signed<Mandate>>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub addresses: Option<Box<Signed<Published>>>,
 }
 
 impl Statements {
@@ -204,6 +207,7 @@ impl Statements {
             self.restoration.clone_from(&other.restoration);
         }
         other.mandate.iter().for_each(|it| self.take_mandate(it));
+        (other.addresses.iter()).for_each(|it| self.take_addresses(it));
         self.credentials.merge(&other.credentials);
         self.prefixes.merge(&other.prefixes);
     }
@@ -239,6 +243,7 @@ impl Statements {
             && (self.recovery == known.recovery || self.recovery.iter().all(|it| it.is_from(group, root)))
             && (self.restoration == known.restoration || self.restoration.iter().all(|it| it.is_from(group, root)))
             && (self.mandate == known.mandate || self.mandate.iter().all(|it| it.is_from(group, root)))
+            && (self.addresses == known.addresses || self.addresses.iter().all(|it| it.is_from(group, root)))
             && self.credentials.is_from(group, root, &known.credentials)
             && self.prefixes.are_from(group, root, &known.prefixes)
             // A stolen root must not be able to reach into its successor's time.

@@ -240,6 +240,10 @@ pub enum Request {
     Mail(crate::mail::Request),
     /// Refused with [`Refusal::Blocked`](crate::Refusal::Blocked) if any is revoked, and is no vehicle's yet. It changes nothing.
     CheckBlocks(Vec<SessionId>),
+    /// Replaces the list of the addresses that vehicles send to, unless the group has a later one.
+    PublishAddresses(
+        #[serde(serialize_with = "directory::since_v4::variant")] Box<Signed<directory::Published>>,
+    ),
 }
 
 /// What a [`Request`] gives if it is not refused.

@@ -85,6 +85,13 @@ pub struct GroupStatus {
     pub servers: BTreeMap<ServerId, ServerStatus>,
     /// Every log; `None` where no replica answered.
     pub logs: Vec<(LogId, Option<LogStatus>)>,
+    /// `None` if the root has published no addresses for vehicles.
+    #[serde(
+        default,
+        with = "directory::since_v4::hint",
+        skip_serializing_if = "directory::since_v4::is_left_out"
+    )]
+    pub addresses: Option<directory::Published>,
 }
 
 /// What one server says about itself.

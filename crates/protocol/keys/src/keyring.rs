@@ -170,6 +170,7 @@ impl Keyring {
             clock: schedule.clock(step, now),
             position,
             features: Features::default(),
+            addresses: 0,
         })
     }
 

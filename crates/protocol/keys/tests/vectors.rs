@@ -232,6 +232,18 @@ fn the_documents_vectors_are_what_the_code_makes() {
     let (length, _) = writer.seal(header(8), false, &epoch.packet_key(&grant.secret));
     rows.push(row("packet 8", &buffer[..length]));
 
+    let addresses = ["192.0.2.1:7100", "198.51.100.1:7100", "[2001:db8::1]:7100"];
+    let serial = 1_800_000_001.try_into().unwrap();
+    let list = root.sign_addresses(serial, &addresses.map(|it| it.parse().unwrap()));
+    let naming = Welcome::Granted(Grant {
+        features: Features(0x07),
+        addresses: list.serial(),
+        ..grant.clone()
+    });
+    let greeted = responder.greet(&hello, Secret::new([7; 32])).unwrap();
+    rows.push(row("naming welcome", &greeted.welcome(&naming)));
+    rows.push(row("list", &list.reply(0x0d0d_0d0d_0d0d_0d0d)));
+
     let vectors = rows.concat();
     assert!(
         DOCUMENT.contains(&vectors),

@@ -21,6 +21,8 @@ pub(crate) struct Keys {
     secret: Secret,
     handshake_key: KeyId,
     pub features: Features,
+    /// The serial of the list of addresses that the group had at the welcome.
+    pub addresses: u32,
     period_ms: u32,
     /// The time since period 0 began, as a server last told it, and when that was.
     time_ms: u64,
@@ -61,6 +63,7 @@ impl Keys {
             clock,
             position,
             features,
+            addresses,
         } = grant;
         let life = Duration::from_millis(expires_in_ms.into());
         Self {
@@ -68,6 +71,7 @@ impl Keys {
             secret,
             handshake_key,
             features,
+            addresses,
             period_ms,
             time_ms: time_ms(clock, period_ms),
             time_at_ms: ms(now),

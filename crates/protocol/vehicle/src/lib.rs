@@ -38,6 +38,7 @@
 #![warn(missing_docs)]
 #![cfg_attr(not(feature = "std"), no_std)]
 
+mod address_book;
 mod age;
 #[cfg(feature = "std")]
 mod client;
@@ -67,6 +68,7 @@ mod uplink;
 mod vehicle;
 mod window;
 
+pub use address_book::AddressBook;
 #[cfg(feature = "std")]
 pub use client::{Client, ClientError};
 pub use clock::Clock;
@@ -83,7 +85,7 @@ pub use outbox::{Outbox, PushError, Reading};
 pub use paths::{Path, Paths, Ports};
 pub use vehicle::Vehicle;
 pub use wire::{
-    BadCredentials, BadExtras, BusyReason, Command, CommandId, Credentials, Extra, Extras,
-    MAX_COMMAND_BYTES, MAX_EXTRAS_BYTES, MAX_REPORT_BYTES, MAX_RESULT_BYTES, Outcome, Position,
-    PrivateKey, PublicKey, Secret, VehicleCertificate,
+    Address, AddressList, BadCredentials, BadExtras, BusyReason, Command, CommandId, Credentials,
+    Extra, Extras, MAX_COMMAND_BYTES, MAX_EXTRAS_BYTES, MAX_REPORT_BYTES, MAX_RESULT_BYTES,
+    Outcome, Position, PrivateKey, PublicKey, Secret, VehicleCertificate,
 };

@@ -157,6 +157,10 @@ impl Steering {
         self.on(address as u8, socket)
     }
 
+    pub fn last_to_work(&self) -> Path {
+        self.on(self.address, self.socket)
+    }
+
     fn on(&self, address: u8, socket: u8) -> Path {
         let renewals = self.renewals[usize::from(socket) % Ports::SOCKETS];
         Path {

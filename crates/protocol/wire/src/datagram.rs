@@ -1,8 +1,8 @@
 //! The kinds of datagram, as anyone on the path sees them.
 
 use crate::{
-    Cookie, Hello, KeyId, Kind, MAX_DATAGRAM_BYTES, Malformed, Reply, SealedAck, SealedMail,
-    SealedPacket, SealedWelcome, SignedHandshakeKey, Tag, reader::Reader,
+    AddressList, Cookie, Hello, KeyId, Kind, MAX_DATAGRAM_BYTES, Malformed, Reply, SealedAck,
+    SealedMail, SealedPacket, SealedWelcome, SignedHandshakeKey, Tag, reader::Reader,
 };
 
 /// A datagram of the right shape. Nothing in it has been authenticated yet.
@@ -39,6 +39,18 @@ pub enum Datagram<'a> {
     },
     /// A server's answer to a packet that asks something of the vehicle's mailbox.
     Mail(SealedMail<'a>),
+    /// Anyone's request for the group's addresses.
+    ListRequest {
+        /// Random, for the reply to repeat.
+        echo: u64,
+    },
+    /// A server's answer to that.
+    List {
+        /// Shows that the sender saw the request.
+        echo: u64,
+        /// An [`AddressList`], which the vehicle must verify before use.
+        list: &'a [u8; AddressList::BYTES],
+    },
 }
 
 impl<'a> Datagram<'a> {
@@ -66,6 +78,11 @@ impl<'a> Datagram<'a> {
             Kind::NewKey => Self::NewKey {
                 echo: Tag(fields.array()?),
                 key: SignedHandshakeKey::read(&mut fields)?,
+            },
+            Kind::ListRequest | Kind::List => match AddressList::read(&mut fields)? {
+                (echo, list) if kind == Kind::List => Self::List { echo, list },
+                (echo, padding) if padding.iter().all(|it| *it == 0) => Self::ListRequest { echo },
+                _ => return Err(Malformed::UnknownField),
             },
         };
         fields.finish().map(|()| datagram)

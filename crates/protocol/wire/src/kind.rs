@@ -25,6 +25,10 @@ pub enum Kind {
     NewKey = 7,
     /// [`Datagram::Mail`](crate::Datagram::Mail).
     Mail = 8,
+    /// [`Datagram::ListRequest`](crate::Datagram::ListRequest).
+    ListRequest = 9,
+    /// [`Datagram::List`](crate::Datagram::List).
+    List = 10,
 }
 
 impl Kind {
@@ -43,6 +47,8 @@ impl Kind {
                 Self::Cookie,
                 Self::NewKey,
                 Self::Mail,
+                Self::ListRequest,
+                Self::List,
             ]
             .into_iter()
             .find(|kind| kind.byte() == first)

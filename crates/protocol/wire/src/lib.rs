@@ -9,6 +9,7 @@
 #![cfg_attr(not(feature = "std"), no_std)]
 
 mod ack;
+mod addresses;
 mod command;
 mod credentials;
 mod crypto;
@@ -41,6 +42,7 @@ mod ticket;
 pub use ack::{
     Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, MIN_PACKET_BYTES, Outcome, SealedAck, Span,
 };
+pub use addresses::{Address, AddressList, LIST_DATAGRAM_BYTES, MAX_ADDRESSES};
 pub use command::{
     BadCommand, BadCommandId, Command, CommandDigest, CommandId, CommandSignature, Envelope,
     MAX_COMMAND_BYTES, MAX_ENVELOPE_BYTES, MAX_SETTING_BYTES,

@@ -96,7 +96,7 @@ impl RootKey {
         Signature(self.sign(&[STATEMENT_LABEL, statement].concat()))
     }
 
-    fn sign(&self, claim: &[u8]) -> [u8; 64] {
+    pub(crate) fn sign(&self, claim: &[u8]) -> [u8; 64] {
         self.0
             .sign(claim)
             .as_ref()

@@ -53,8 +53,10 @@ pub struct Grant {
     pub clock: Clock,
     /// Committed, but packets under the previous ticket may yet move it on.
     pub position: Position,
-    /// They are left out if there are none.
+    /// They are left out if there are none, and nothing follows.
     pub features: Features,
+    /// The serial of the group's [list of addresses](crate::AddressList). It is 0, and left out, if there is none.
+    pub addresses: u32,
 }
 
 impl Grant {
@@ -68,8 +70,11 @@ impl Grant {
         out.put(&self.period_ms.to_be_bytes());
         self.clock.write(out);
         out.put(&self.position.to_bytes());
-        if self.features != Features::default() {
+        if self.features != Features::default() || self.addresses != 0 {
             out.put(&[self.features.0]);
+        }
+        if self.addresses != 0 {
+            out.put(&self.addresses.to_be_bytes());
         }
     }
 
@@ -85,6 +90,7 @@ impl Grant {
             clock: Clock::read(fields)?,
             position: Position::read(fields)?,
             features: Features(fields.u8().unwrap_or(0)),
+            addresses: fields.u32().unwrap_or(0),
         };
         let is_sound = grant.ticket.seed < Ticket::SEED_NUMBERS && grant.period_ms > 0;
         is_sound.then_some(grant).ok_or(Malformed::UnknownField)

@@ -90,6 +90,7 @@ fn one_of_each_kind() -> Vec<Vec<u8>> {
         .iter()
         .map(|reply| reply.to_vec())
         .chain([packet(&[vec![1]], false).0, buffer[..length].to_vec()])
+        .chain([AddressList::request(7), AddressList([1; _]).reply(7)].map(Vec::from))
         .collect()
 }
 
@@ -323,6 +324,7 @@ fn no_reply_is_longer_than_the_shortest_datagram_that_can_draw_it() {
         let limit = match Kind::of(&datagram).unwrap() {
             Kind::Packet | Kind::Ack | Kind::Expired | Kind::Mail => MIN_PACKET_BYTES,
             Kind::Hello | Kind::Welcome | Kind::Cookie | Kind::NewKey => HELLO_BYTES,
+            Kind::ListRequest | Kind::List => AddressList::request(0).len(),
         };
         assert!(datagram.len() <= limit);
     }

@@ -1,4 +1,4 @@
-//! The addresses that every server of a group answers at.
+//! The addresses that a server answers at and announces: those of the whole group, and its site's further ones.
 //!
 //! They have a file of their own beside `server.toml`, so they can be given to a server without touching what its
 //! operator has tuned.
@@ -52,6 +52,16 @@ impl Anycast {
         let all = self.addresses.iter().map(|it| it.0.trunc());
         std::collections::BTreeSet::from_iter(all.filter(|it| Family::of(it.addr()) == family))
             .into_iter()
+    }
+}
+
+impl AnycastAddress {
+    pub fn ip(self) -> IpAddr {
+        self.0.addr()
+    }
+
+    pub fn prefix(self) -> IpNet {
+        self.0.trunc()
     }
 }
 

@@ -576,6 +576,14 @@ impl Client {
         self.call(self.request(Method::PUT, "mandate").json(mandate))
     }
 
+    /// Replaces the list of the addresses that vehicles send to, unless the group has a later one.
+    pub fn publish_addresses(
+        &self,
+        addresses: &directory::Signed<directory::Published>,
+    ) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "addresses").json(addresses))
+    }
+
     /// Sets whether shards split by themselves, and for how much load.
     pub fn set_autosplit(&self, settings: directory::Autosplit) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "autosplit").json(&settings))

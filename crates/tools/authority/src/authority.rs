@@ -38,6 +38,8 @@ impl Authority {
     /// Makes a root key and its successor, and writes into `dir` all that the planned group needs to start.
     pub fn found(dir: impl Into<PathBuf>, plan: &Plan) -> Result<Self, Error> {
         let paths = Paths::new(dir);
+        let mut plan = plan.clone();
+        plan.divide_sites()?;
         plan.check()?;
         let sites = plan
             .numbered_sites()
@@ -50,7 +52,7 @@ impl Authority {
         let first_series = Self::create_roots(&paths)?;
         let founding = first_directory(&first_series, layout, plan.rekey_period_s);
         let handshake_key = *founding.seeds.handshake_key();
-        Self::new(paths, founding, plan.clone(), handshake_key)?.write_group(&first_series)
+        Self::new(paths, founding, plan, handshake_key)?.write_group(&first_series)
     }
 
     /// Writes a first root, its successor and the secrets that go with them. Returns that root's first series.
@@ -112,9 +114,15 @@ impl Authority {
         self.issue(Identity::Admin("operator".into()), &paths.admin())?;
         self.issue(Identity::Reader("analyst".into()), &paths.reader())?;
         self.servers.founding.signed.credentials = self.credentials()?;
+        // A restore hands on the old group's list, which vehicles must give up even if the new one has only home.
+        if !plan.further.is_empty() || self.address_list()?.is_some() {
+            let addresses = self.sign_addresses(&Default::default())?;
+            self.servers.founding.signed.take_addresses(&addresses);
+            self.note_addresses(Some(&addresses.value.list))?;
+        }
         let secret = Zeroizing::new(hex::encode(first_series.secret.0.expose()) + "\n");
         for (id, server) in plan.in_service() {
-            self.servers.write_server(id, server)?;
+            self.servers.write_server(&plan, id, server)?;
             files::write_secret(&paths.server_folder(id).join(GROUP_SECRET_FILE), &secret)?;
         }
         self.servers.save_plan(plan.clone())?;
@@ -344,6 +352,7 @@ impl Authority {
     /// Likewise, for a caller that knows more of the shards than [`Self::layout`] does.
     pub fn begin_batch_in(&self, layout: &Layout) -> Result<Batch, Error> {
         Ok(Batch {
+            addresses: self.address_list()?,
             enroller: self.enroller_in(layout),
             ledger: Ledger::lock(&self.paths().ledger())?,
         })

@@ -25,6 +25,8 @@ pub struct Applicant {
 pub struct Batch {
     pub(crate) enroller: Enroller,
     pub(crate) ledger: Ledger,
+    /// For its vehicles to start with.
+    pub(crate) addresses: Option<wire::AddressList>,
 }
 
 /// It must not be handed out until its batch is committed.
@@ -157,7 +159,14 @@ impl Batch {
         enrolled: Enrolled,
     ) -> Result<Registration, Error> {
         let text = Zeroizing::new(format!("{}\n", *enrolled.credentials));
-        self.commit_with(|| files::write_secret(&paths.vehicle_credentials(name), &text))?;
+        // A file of its own, since earlier firmware refuses credentials that have a field which it does not know.
+        let (addresses, file) = (self.addresses.clone(), paths.vehicle_credentials(name));
+        self.commit_with(|| {
+            if let Some(list) = addresses {
+                files::write_bytes(&file.with_file_name(crate::ADDRESSES_FILE), &list.0)?;
+            }
+            files::write_secret(&file, &text)
+        })?;
         Ok(enrolled.registration)
     }
 

@@ -63,7 +63,9 @@ impl Delegate {
         let signer = certifier::vehicle_signer(&self.folder)?;
         let pass_key = self.delegation.pass_key.clone();
         let enroller = Enroller::new(signer, group.handshake_key, pass_key, &group.layout);
+        let list = group.signed.address_list();
         Ok(Batch {
+            addresses: (list.cloned()).filter(|it| it.verify(&self.delegation.root).is_ok()),
             enroller,
             ledger: Ledger::lock(&self.ledger())?,
         })

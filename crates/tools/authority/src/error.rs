@@ -57,6 +57,10 @@ pub enum Error {
     )]
     NoSeriesLeft,
     #[error(
+        "this root has used up its serials for lists of addresses; `wrenfield root roll` begins them again"
+    )]
+    NoSerialLeft,
+    #[error(
         "{0} is not the key of the root in force; if a `wrenfield root roll` was interrupted, run it again"
     )]
     NotTheRoot(PathBuf),
@@ -189,6 +193,10 @@ pub enum PlanError {
         "a group has a `router` or `anycast` addresses, and not both; `router` means `wrenfield router`, and a BGP router is a `neighbor`"
     )]
     RouterAndAnycast,
+    #[error("the further address {0} {1}")]
+    Further(String, String),
+    #[error("vehicles can be given at most {max} addresses, home included, and the plan has {0}", max = wire::MAX_ADDRESSES)]
+    TooManyAddresses(usize),
     #[error("server {0}, in site {1}, {2}")]
     Routing(ServerId, String, String),
     #[error("the group has a server whose API is at {0}, and the file does not; list it too")]

@@ -16,11 +16,15 @@ use zeroize::Zeroizing;
 use crate::{AtomicFile, Error};
 
 pub(crate) fn write_public(path: &Path, contents: &str) -> Result<(), Error> {
+    write_bytes(path, contents.as_bytes())
+}
+
+pub(crate) fn write_bytes(path: &Path, contents: &[u8]) -> Result<(), Error> {
     replace(path, contents, 0o644)
 }
 
 pub(crate) fn write_secret(path: &Path, contents: &str) -> Result<(), Error> {
-    replace(path, contents, 0o600)
+    replace(path, contents.as_bytes(), 0o600)
 }
 
 pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
@@ -28,11 +32,11 @@ pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(
     write_secret(path, &Zeroizing::new(json + "\n"))
 }
 
-fn replace(path: &Path, contents: &str, mode: u32) -> Result<(), Error> {
+fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<(), Error> {
     fs::create_dir_all(path.parent().unwrap_or(path)).map_err(Error::io("write", path))?;
     // A buffer would keep a copy of a secret.
     let mut draft = AtomicFile::with(path, mode, 0)?;
-    (draft.write_all(contents.as_bytes())).map_err(Error::io("write", path))?;
+    (draft.write_all(contents)).map_err(Error::io("write", path))?;
     draft.commit()
 }
 

@@ -13,7 +13,7 @@
 //! credentials/    those issued later
 //! revocations.json  lets whoever has it revoke any of them, without the root key
 //! endings.jsonl   the revocations, replaced keys and erasures of vehicles that were ordered from here
-//! vehicles/<name>/
+//! vehicles/<name>/  its credentials, and the list of addresses that it starts with
 //! replacing/      a note of each `enroll --replace` that has not finished
 //! ```
 
@@ -181,6 +181,10 @@ impl Paths {
 
     pub fn credential_list(&self) -> PathBuf {
         self.authority().join("credentials.json")
+    }
+
+    pub(crate) fn address_list(&self) -> PathBuf {
+        self.authority().join(crate::ADDRESSES_FILE)
     }
 
     pub(crate) fn cure(&self) -> PathBuf {

@@ -11,7 +11,7 @@ use config::{anycast::Anycast, server::Listen};
 use directory::{Addresses, Member, Region, ServerId, Site, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bgp, PlanError};
+use crate::{Bgp, Further, PlanError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +25,10 @@ pub struct Plan {
     pub router: Option<RouterPlan>,
     #[serde(default, skip_serializing_if = "Anycast::is_empty")]
     pub anycast: Anycast,
+    // They let vehicles step round a dark site without waiting for routes. None by default, since each takes a routed
+    // prefix or a load balancer. List three once you have them. See journal/the-signed-list-of-addresses.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub further: Vec<Further>,
     #[serde(default, skip_serializing_if = "directory::since_v2::is_left_out")]
     pub spread: directory::Spread,
     #[serde(rename = "site")]
@@ -36,7 +40,7 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RouterPlan {
-    /// The one address that vehicles send to.
+    /// Home: the address that leads to every site.
     pub listen: SocketAddr,
     pub control: SocketAddr,
     /// Servers drop datagrams from anywhere but `listen`'s address and these: those of other routers, or
@@ -83,6 +87,7 @@ impl Default for Plan {
             rekey_period_s: Self::hourly(),
             router: None,
             anycast: Anycast::default(),
+            further: Vec::new(),
             spread: directory::Spread::default(),
             sites: Vec::new(),
             servers: Vec::new(),

@@ -103,6 +103,9 @@ impl Provisioner {
         let is_last = plan.sites.last().is_some_and(|it| it.name == ours.site);
         if is_last && plan.servers.iter().all(|it| it.site != ours.site) {
             plan.sites.pop();
+            for further in &mut plan.further {
+                further.sites.retain(|it| *it != ours.site);
+            }
         }
         self.save_plan(plan)
     }
@@ -115,11 +118,14 @@ impl Provisioner {
         new_site: Option<Site>,
     ) -> Result<(ServerId, Member), Error> {
         let (_lock, mut plan) = self.lock_plan()?;
-        plan.sites.extend(new_site);
+        if let Some(site) = new_site {
+            plan.give_further_addresses_to(&site);
+            plan.sites.push(site);
+        }
         plan.servers.push(server.clone());
         plan.check()?;
         let (id, member) = plan.members()?.pop_last().expect("one was just added");
-        self.write_server(id, &server)?;
+        self.write_server(&plan, id, &server)?;
         let region = plan.region_of(&server).expect("its site was found above");
         if let Some(credentials) = self.paths.archive_credentials(&plan, region)? {
             files::write_secret(
@@ -184,7 +190,8 @@ impl Provisioner {
         let (_lock, mut plan) = self.lock_plan()?;
         plan.take_routing_from(described)?;
         for (id, server) in plan.in_service() {
-            routing::write_files(&self.paths.routing_folder(id), &plan.anycast, id, server)?;
+            let anycast = plan.anycast_in(&server.site);
+            routing::write_files(&self.paths.routing_folder(id), &anycast, id, server)?;
         }
         self.save_plan(plan)
     }
@@ -202,9 +209,12 @@ impl Provisioner {
         if let Some(router) = &plan.router {
             let file = self.paths.router_config();
             let kept = config::router::Config::load(&file);
-            let config = kept.unwrap_or_else(|_| {
+            let mut config = kept.unwrap_or_else(|_| {
                 config::router::Config::new(router.listen, router.control, vec![])
             });
+            if !plan.further.is_empty() || !self.plan.further.is_empty() {
+                config.further = plan.further_for_router();
+            }
             files::write_public(
                 &file,
                 &config::router::Config {
@@ -219,7 +229,12 @@ impl Provisioner {
         Ok(())
     }
 
-    pub(crate) fn write_server(&self, id: ServerId, server: &ServerPlan) -> Result<(), Error> {
+    pub(crate) fn write_server(
+        &self,
+        plan: &Plan,
+        id: ServerId,
+        server: &ServerPlan,
+    ) -> Result<(), Error> {
         let folder = self.paths.server_folder(id);
         self.certifier
             .issue(&Identity::Server(id), &Default::default(), None, &folder)?;
@@ -233,12 +248,12 @@ impl Provisioner {
             founding_file: FOUNDING_FILE.into(),
             dial_from: server.dial_from,
             listen: server.listen,
-            behind_router: self.plan.router.as_ref().map(|at| config::server::Routers {
+            behind_router: plan.router.as_ref().map(|at| config::server::Routers {
                 addresses: at.sources(),
                 reply_singly: false,
             }),
             tuning: config::server::Tuning::default(),
-            anycast: self.plan.anycast.clone(),
+            anycast: plan.anycast_in(&server.site),
         };
         routing::write_files(&folder, &config.anycast, id, server)?;
         files::write_toml(&self.paths.server_config(id), config.to_toml())

@@ -109,6 +109,7 @@ impl OldAuthority {
                 ..it.clone()
             });
         plan.servers = retired.chain(plan.servers.iter().cloned()).collect();
+        plan.divide_sites()?;
         plan.check()?;
         Ok(plan)
     }
@@ -152,6 +153,7 @@ impl OldAuthority {
         Ok(Draft {
             founding,
             plan,
+            old_addresses: old.signed.address_list().cloned(),
             foreign,
             series,
             credentials,
@@ -234,10 +236,13 @@ impl OldAuthority {
             series,
             credentials,
             reserved,
+            old_addresses,
             ..
         } = draft;
         self.copy(paths, &[Paths::ledger, prefixes::lost_file])?;
         let mut authority = Authority::new(paths.clone(), founding, plan, *series.handshake_key())?;
+        self.copy(paths, &[Paths::address_list])?;
+        authority.note_addresses(old_addresses.as_ref())?;
         // Their sites have yet to be added again, since an earlier restore in place.
         let layout = &authority.directory().layout;
         let reserved = reserved.into_iter().filter(|it| layout.may_yet_add(*it));
@@ -284,6 +289,8 @@ pub struct Draft {
     pub foreign: Vec<Credential>,
     series: keys::SeriesSecret,
     pub credentials: CredentialList,
+    /// The list that the old group's vehicles have, which the new one must follow.
+    old_addresses: Option<wire::AddressList>,
     reserved: Vec<wire::Prefix>,
 }
 

@@ -170,7 +170,11 @@ impl Authority {
             credentials: self.credentials()?,
             confirmed_claims: self.prefixes.clone(),
         };
-        Ok(records.sign_again(self, survey, is_stolen))
+        let (mut statements, foreign) = records.sign_again(self, survey, is_stolen);
+        let theirs = orders::rollover::surveyed(self, survey);
+        statements.addresses = self.sign_addresses_again(theirs, is_stolen);
+        self.note_addresses(statements.address_list())?;
+        Ok((statements, foreign))
     }
 
     /// The root before this one, if there was one.

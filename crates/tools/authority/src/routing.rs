@@ -47,7 +47,7 @@ impl Plan {
         port: u16,
         any_has_bgp: bool,
     ) -> Result<(), String> {
-        let (anycast, own) = (&self.anycast, server.addresses());
+        let (anycast, own) = (&self.anycast_in(&server.site), server.addresses());
         if !anycast.is_empty() && server.listen.vehicles.port() != port {
             return Err(format!(
                 "does not hear vehicles on port {port}, as the first does; on anycast all need the same port, so give each its own machine"
@@ -103,7 +103,7 @@ impl Plan {
         Ok(())
     }
 
-    /// Takes the anycast addresses and BGP sessions of `described`, and nothing else. It may list the servers in any
+    /// Takes the addresses and BGP sessions of `described`, and nothing else. It may list the servers in any
     /// order, since they are matched by their API addresses.
     pub(crate) fn take_routing_from(&mut self, described: &Self) -> Result<(), PlanError> {
         described.check_routing()?;
@@ -122,6 +122,7 @@ impl Plan {
             return Err(PlanError::NotInGroup(stranger.addresses().api));
         }
         self.anycast.clone_from(&described.anycast);
+        self.take_further_from(described)?;
         self.check_routing()
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use config::server::Listen;
 use directory::{Region, Site};
 
-use crate::{Bgp, Error, Plan, RouterPlan, ServerPlan, bgp::ip_address, files};
+use crate::{Bgp, Error, Further, Plan, RouterPlan, ServerPlan, bgp::ip_address, files};
 
 const VEHICLES_PORT: u16 = 7100;
 const ROUTER_CONTROL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7103);
@@ -40,7 +40,7 @@ fn is_toml(text: &str) -> bool {
     first.is_some_and(|(_, line)| line.starts_with('[') || line.contains('='))
 }
 
-fn parse(text: &str) -> Result<Plan, String> {
+pub(crate) fn parse(text: &str) -> Result<Plan, String> {
     let mut reader = Reader {
         plan: Plan::default(),
         bgp: None,
@@ -79,6 +79,10 @@ impl Reader {
                     self.plan.anycast.addresses.push(word.parse()?);
                 }
             }
+            ("further", [address, sites @ ..]) => self.plan.further.push(Further {
+                address: address.parse()?,
+                sites: sites.iter().map(|it| it.to_string()).collect(),
+            }),
             ("site", [name, x, y, more @ ..]) => self.site(name, [x, y], more)?,
             ("site", _) => return Err(SITE_USAGE.into()),
             ("spread", _) => self.plan.spread = rest.trim().to_lowercase().parse()?,
@@ -93,9 +97,11 @@ impl Reader {
             },
             ("server", _) => return Err("write `server ADDRESS`, with one on each line".into()),
             ("router", [ip]) => self.router(ip_address(ip)?),
-            ("anycast" | "router", _) => return Err(format!("write `{keyword} ADDRESS`")),
+            ("anycast" | "further" | "router", _) => {
+                return Err(format!("write `{keyword} ADDRESS`"));
+            }
             _ => {
-                return Err("begin each line with anycast, spread, site, bgp, server or router, or with # for a comment, \
+                return Err("begin each line with anycast, further, spread, site, bgp, server or router, or with # for a comment, \
                             and put only spaces between its words".into());
             }
         }

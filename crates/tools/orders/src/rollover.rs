@@ -52,6 +52,8 @@ impl Records {
                 let serial = if is_settled { it.value.serial } else { 0 };
                 Box::new(folder.sign(Mandate { serial, ..it.value }))
             }),
+            // It has a second signature, for vehicles, which the caller makes.
+            addresses: None,
             credentials,
         };
         (statements, foreign)

@@ -57,6 +57,7 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
         Change::UnsafeRecovery(_)
         | Change::FreshRekey
         | Change::Credentials(_)
+        | Change::Addresses(_)
         | Change::Finalise(_) => {}
         Change::Retain { age_s } if retained_s(draft) == *age_s => {}
         Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
@@ -200,6 +201,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::LeftStore(url) if !committed.lacks_left_store(url) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
+        Change::Addresses(it) if committed.signed.published() >= Some(&it.value) => Vec::new(),
         Change::Finalise(version) if committed.group_version() >= *version => Vec::new(),
         // A fresh rekey is the shards' business once the requester's own directory has the new seeds.
         _ => vec![LogId::Control],

@@ -433,6 +433,9 @@ pub(crate) enum Change {
     Mandate(#[serde(serialize_with = "since_v2::variant")] Signed<directory::Mandate>),
     /// The URL of one that only a backup knows the group to have left.
     LeftStore(#[serde(serialize_with = "directory::since_v3::variant")] String),
+    Addresses(
+        #[serde(serialize_with = "directory::since_v4::variant")] Box<Signed<directory::Published>>,
+    ),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

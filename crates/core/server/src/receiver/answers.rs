@@ -90,7 +90,7 @@ pub(super) fn to_hello(
     greeted: Greeted,
     (verdict, key_step): (Verdict, KeyStep),
     time: Option<GroupTime>,
-    (keyring, version): (&Keyring, GroupVersion),
+    (keyring, directory): (&Keyring, &Directory),
     rng: &mut impl Rng,
     counters: &mut Counters,
 ) -> Option<Reply> {
@@ -109,10 +109,11 @@ pub(super) fn to_hello(
                 key_step.step,
                 time?,
             )?;
-            grant.features = match version >= GroupVersion::V4 {
+            grant.features = match directory.group_version() >= GroupVersion::V4 {
                 true => Features::ALL,
                 false => Features::OF_VERSION_2,
             };
+            grant.addresses = directory.signed.address_list().map_or(0, |it| it.serial());
             counters.handshakes += 1;
             Welcome::Granted(grant)
         }

@@ -33,6 +33,8 @@ pub struct OpenedBatch {
 pub(super) enum Arrival {
     Packet(OpenedPacket),
     Hello(Box<Hello>),
+    /// For the list of addresses, with its echo.
+    ListRequest(u64),
     /// Its sender gets a hint that it should shake hands again.
     Expired(Dropped, Tag, KeyId),
     Dropped(Dropped),
@@ -94,6 +96,7 @@ impl Opener {
                 _ => Arrival::Dropped(Dropped::NotReady),
             },
             Ok(Datagram::Hello(hello)) => Arrival::Hello(Box::new(hello)),
+            Ok(Datagram::ListRequest { echo }) => Arrival::ListRequest(echo),
             Err(Malformed::Oversized) => Arrival::Dropped(Dropped::Oversized),
             Ok(_) | Err(_) => Arrival::Dropped(Dropped::Malformed),
         };

@@ -567,6 +567,7 @@ impl Open {
         crate::shard::list_lost_ends(&mut self.witnesses.logs);
         match (&self.call, self.unanswered.first()) {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
+                addresses: cx.directory().signed.published().cloned(),
                 seen_by: cx.me,
                 time: cx.stamp().map(|stamp| stamp.time()),
                 date: cx.clock.date(cx.now),

@@ -352,6 +352,20 @@ fn plan_as_listed(
             })?;
             to_control(Change::Credentials(list))
         }
+        Request::PublishAddresses(_) if gossip.directory().group_version() < GroupVersion::V4 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::PublishAddresses(signed) => {
+            change_by_gossip(gossip, None, |directory| {
+                // Even one that is too old to be taken, or its caller would wait for it.
+                if !signed.is_from(directory.group, &directory.roots().current()) {
+                    return Err(directory::Invalid::Forged.into());
+                }
+                directory.signed.take_addresses(&signed);
+                Ok(())
+            })?;
+            to_control(Change::Addresses(signed))
+        }
         Request::Finalise(finalisation) => {
             change_by_gossip(gossip, None, |directory| {
                 directory.finalise(&finalisation);

@@ -18,6 +18,16 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         Self::handshake_key(&self.credentials, &self.outbox)
     }
 
+    /// The root's number and the list's serial that came with its ticket. Only an address book needs these two.
+    pub(crate) fn addresses_at_welcome(&self) -> Option<(u8, u32)> {
+        let keys = self.keys.as_ref()?;
+        Some((keys.handshake_key().root_number(), keys.addresses))
+    }
+
+    pub(crate) fn path_that_worked(&self) -> crate::Path {
+        self.flight.steering.last_to_work()
+    }
+
     pub(crate) fn timeout(&self) -> Duration {
         self.flight.round_trip().timeout()
     }

@@ -27,6 +27,8 @@ pub struct Group {
     pub busy_ms: Option<u16>,
     pub wants_cookies: bool,
     pub features: Features,
+    /// The serial of the list of addresses that its welcomes name.
+    pub addresses: u32,
     /// The most seconds that any packet has given as its age.
     pub oldest_age: u8,
     /// What the packet that opened the last ticket declared, and the extras in the last packet.
@@ -129,6 +131,7 @@ impl Group {
             busy_ms: None,
             wants_cookies: false,
             features: Features::ALL,
+            addresses: 0,
             oldest_age: 0,
             keyring: Keyring::new(&secret, &seeds, schedule),
             sealer: AckSealer::new(
@@ -323,6 +326,7 @@ impl Group {
                 self.ticket_secret = Some(grant.secret.clone());
                 Welcome::Granted(wire::Grant {
                     features: self.features,
+                    addresses: self.addresses,
                     ..grant
                 })
             }

@@ -1,5 +1,6 @@
 //! The vehicle against the servers' real cryptographic context, on a virtual clock and link.
 
+mod addresses;
 mod alarms;
 mod attacks;
 #[allow(dead_code)]

@@ -99,6 +99,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             put(async |api, Json(signed)| ask(api, Request::SetMandate(signed)).await)
                 .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
         ),
+        (
+            "/v1/addresses",
+            put(async |api, Json(signed)| ask(api, Request::PublishAddresses(signed)).await)
+                .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),
         ("/v1/vehicles/{name}", get(sessions::find)),

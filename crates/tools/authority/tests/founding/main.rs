@@ -46,6 +46,7 @@ fn plan(sites: u8) -> Plan {
     Plan {
         rekey_period_s: 3600.0,
         anycast: Default::default(),
+        further: Vec::new(),
         spread: Default::default(),
         router: Some(RouterPlan {
             listen,

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use authority::{Authority, BIRD_FILE, Paths, Plan};
+use authority::{Authority, BIRD_FILE, FurtherAddress, Paths, Plan};
 use config::anycast::ANYCAST_FILE;
 
 use crate::{group::Target, survival::Losses};
@@ -12,6 +12,7 @@ const LIST_HELP: &str = "\
 A list of servers has lines like these, for at least 5 servers in 3 sites:
 
   anycast 192.0.2.1/24                        # where vehicles send, and the prefix to announce
+  further 198.51.100.1/24                     # optional, and best three times: one that only some sites announce
   site lisbon 38.7 -9.1                       # a site and its location, and perhaps `region eu` and `zone iberia`
   bgp as 65101 neighbor 10.0.1.1 as 65001     # the BGP sessions of the servers below
   server 10.0.1.11
@@ -29,8 +30,8 @@ pub struct Init {
     // it on before your first `init`. No journal entry covers it.
     #[arg(long, conflicts_with = "plan")]
     example: bool,
-    /// Create nothing, but write an existing group's Prometheus targets again. Given a plan, also take its anycast
-    /// addresses and BGP sessions, and write each server's files for them
+    /// Create nothing, but write an existing group's Prometheus targets again. Given a plan, also take its anycast and
+    /// further addresses and BGP sessions, and write each server's files for them
     // It changes the routing of a group that exists. The gain was not measured. Off by default, since it overwrites
     // those files. Turn it on when an address or a router changes. See journal/real-anycast.md.
     #[arg(long, conflicts_with = "example")]
@@ -67,6 +68,15 @@ impl Init {
         for ip in plan.anycast.ips() {
             println!("  ip address add {ip} dev lo");
         }
+        for further in &authority.plan().further {
+            if let FurtherAddress::Announced(address) = further.address {
+                let sites = crate::text::list(&further.sites);
+                println!(
+                    "  ip address add {} dev lo    # only in {sites}",
+                    address.ip()
+                );
+            }
+        }
         if plan.router.is_some() {
             println!(
                 "On the router's, given a copy of {}:",
@@ -76,7 +86,7 @@ impl Init {
         }
         println!("Here, once every server is running:");
         println!("  wrenfield --dir {dir} bootstrap");
-        if plan.router.is_none() && plan.anycast.is_empty() {
+        if plan.router.is_none() && plan.anycast.is_empty() && plan.further.is_empty() {
             println!(
                 "The plan names no anycast address. If vehicles will send to one, add it, and run `wrenfield init --update`."
             );
@@ -96,7 +106,9 @@ impl Init {
 fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
     let described = file.map(Plan::load).transpose()?;
     anyhow::ensure!(
-        described.as_ref().is_none_or(|it| !it.anycast.is_empty()),
+        described
+            .as_ref()
+            .is_none_or(|it| !it.anycast.is_empty() || !it.further.is_empty()),
         "the file names no anycast address, and --update takes only those and their BGP sessions; add an `anycast` line"
     );
     let mut servers = Authority::open(paths.dir())?.into_provisioner();
@@ -126,7 +138,15 @@ fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
     let Some(described) = described else {
         return Ok(());
     };
+    let listed = servers.plan().listed_addresses();
     servers.update_routing(&described)?;
+    for further in &servers.plan().further {
+        println!(
+            "{} leads to {}",
+            further.address,
+            crate::text::list(&further.sites)
+        );
+    }
     for (id, server) in servers.plan().in_service() {
         let folder = paths.routing_folder(id);
         println!(
@@ -139,5 +159,10 @@ fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
         "Copy {ANYCAST_FILE} and {BIRD_FILE} from each folder to its machine. Then restart the server there, and run \
          `birdc configure`. A provisioner keeps the plan that it was issued with, so issue new ones."
     );
+    if listed != servers.plan().listed_addresses() {
+        println!(
+            "Once the servers answer at their addresses, tell the vehicles with `wrenfield addresses publish`."
+        );
+    }
     Ok(())
 }

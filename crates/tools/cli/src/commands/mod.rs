@@ -1,5 +1,6 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
+mod addresses;
 mod announce;
 mod archive;
 mod autosplit;
@@ -93,6 +94,7 @@ pub enum Command {
     Bootstrap(bootstrap::Bootstrap),
     Health(health::Health),
     Announce(announce::Announce),
+    Addresses(addresses::Addresses),
     Router(serve::Router),
     Add(membership::Add),
     Split(split::Split),
@@ -137,6 +139,7 @@ impl Command {
             Self::Vehicles(command) => command.run(paths),
             Self::Health(command) => command.run(),
             Self::Announce(command) => command.run(),
+            Self::Addresses(command) => command.run(paths),
             Self::Completions(command) => command.run(),
             Self::ClearAlarm(command) => command.run(paths),
             Self::Page(command) => command.run(paths),

@@ -7,12 +7,14 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::Context;
-use authority::{Plan, RouterPlan, ServerPlan};
+use authority::{Further, FurtherAddress, Plan, RouterPlan, ServerPlan};
 use daemon::Listen;
 use directory::Site;
 use rand::Rng;
 
 const FIRST_PORT: u16 = 17_000;
+/// The fewest that two dark sites cannot take.
+const FURTHER_ADDRESSES: u16 = 3;
 
 /// Sites named 1, 2, ... in a row, and a router in front.
 pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::Result<Plan> {
@@ -27,6 +29,18 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::R
         control: ports.take()?,
         also_from: vec![],
     };
+    // Below the rest, so that those keep their numbers, and `add` never takes one while the router is stopped.
+    let mut further_ports = Ports {
+        ip: own.into(),
+        next: FIRST_PORT - 100,
+    };
+    let further = (0..sites.min(FURTHER_ADDRESSES)).map(|_| {
+        Ok(Further {
+            address: FurtherAddress::Forwarded(further_ports.take()?),
+            sites: Vec::new(),
+        })
+    });
+    let further = further.collect::<anyhow::Result<_>>()?;
     let sites: Vec<_> = (1..=sites)
         .map(|number| Site {
             name: number.to_string(),
@@ -42,6 +56,7 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::R
         .collect::<anyhow::Result<_>>()?;
     Ok(Plan {
         anycast: Default::default(),
+        further,
         rekey_period_s,
         spread: Default::default(),
         router: Some(router),

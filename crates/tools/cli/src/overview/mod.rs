@@ -9,6 +9,7 @@ mod archive;
 mod claims;
 mod clocks;
 mod commands;
+mod coverage;
 mod disks;
 mod erasures;
 mod history;
@@ -30,7 +31,7 @@ use health::{Assessment, Claim, Condition, Doubt, Outside, Role, Roles};
 use serde::Serialize;
 use wire::{Epoch, ShardId};
 
-pub use self::{advice::ailment, history::reports_in, upgrade::upgrade_steps};
+pub use self::{advice::ailment, coverage::Coverage, history::reports_in, upgrade::upgrade_steps};
 use crate::{
     group::{Group, PROBE_TIMEOUT, router_control},
     local::Pids,
@@ -75,6 +76,9 @@ pub struct Overview {
     router: Option<Router>,
     pub upgrade: health::Upgrade,
     survival: crate::survival::Losses,
+    /// `None` if vehicles have only the address that they were given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    addresses: Option<Coverage>,
 }
 
 #[derive(Serialize)]
@@ -288,6 +292,7 @@ impl Overview {
             doubts: assessment.doubts,
             upgrade: health::Upgrade::of(&status),
             survival: crate::survival::Losses::of(&status.layout),
+            addresses: Coverage::of(status.addresses.as_ref(), &status.layout),
         };
         overview.advice = overview.advise();
         overview.host_notes = overview.about_hosts();

@@ -127,6 +127,7 @@ impl Overview {
         lines.push(("keys".into(), format!("epoch {epochs}{keys_last}")));
         lines.extend(self.regions_line().map(|line| ("regions".into(), line)));
         lines.push(("survives".into(), self.survival.summary()));
+        lines.extend(self.addresses.iter().map(|it| ("paths".into(), it.line())));
         lines.extend(self.versions_line().map(|line| ("versions".into(), line)));
         lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
         lines.extend(self.archive_line().map(|line| ("archive".into(), line)));

@@ -68,6 +68,7 @@ impl Founding<'_> {
         let spread = cluster.spread.as_deref().map(str::parse).transpose();
         let plan = Plan {
             anycast: Default::default(),
+            further: Vec::new(),
             rekey_period_s: cluster.rekey_period.as_secs_f64(),
             router: Some(addresses.router()),
             sites: (1..=cluster.sites)

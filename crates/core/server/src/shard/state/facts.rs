@@ -260,6 +260,7 @@ pub fn of_group(record: &GroupRecord, credentials: &CredentialList) -> Vec<Fact>
         prefixes: _,
         restoration: _,
         mandate: _,
+        addresses: _,
     } = signed;
     let Layout {
         sites,

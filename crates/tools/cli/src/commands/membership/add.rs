@@ -154,6 +154,15 @@ impl Add {
         let others = directory.layout.servers().filter(|(other, _)| *other != id);
         list_targets(paths, others.map(|(_, it)| it).chain([member]));
         println!("added server {id} ({})", member.name);
+        if !directory.layout.sites.contains_key(&member.site) {
+            let mut listed = authority.plan().listed_addresses();
+            listed.retain(|(_, sites)| sites.contains(&member.site));
+            for (address, _) in listed {
+                println!(
+                    "its site also answers at {address}; `status` counts that after `wrenfield addresses publish`"
+                );
+            }
+        }
         self.add_shards(paths, &mut group, id, authority.founding_layout())
     }
 

@@ -1,0 +1,185 @@
+//! A vehicle takes its group's latest list of addresses, takes nobody else's, and keeps its home whatever they say.
+
+use std::{net::SocketAddr, num::NonZeroU32};
+
+use wire::{AddressList, Datagram, RootKey};
+use wrenfield_vehicle::AddressBook;
+
+use crate::world::{HOUR, World, secs};
+
+const HOME: &str = "192.0.2.1:7100";
+const OURS: [&str; 3] = [HOME, "192.0.2.65:7100", "192.0.2.129:7100"];
+const THIEFS: [&str; 2] = [HOME, "203.0.113.6:53"];
+
+fn signed(root: &RootKey, serial: u32, addresses: &[&str]) -> AddressList {
+    let addresses = Vec::from_iter(addresses.iter().map(|it| it.parse().unwrap()));
+    root.sign_addresses(NonZeroU32::new(serial).unwrap(), &addresses)
+}
+
+struct Tracker {
+    world: World,
+    book: AddressBook,
+    /// The echo of each.
+    requests: Vec<u64>,
+}
+
+impl Tracker {
+    fn new() -> Self {
+        Self {
+            world: World::new(1, HOUR),
+            book: AddressBook::default(),
+            requests: Vec::new(),
+        }
+    }
+
+    /// Sends a report. Any request that it leads to is given `answer`, or lost.
+    fn report(&mut self, answer: Option<&AddressList>) {
+        let Self { world, book, .. } = self;
+        world.report_every(secs(5), 1);
+        for event in world.events.clone() {
+            book.handle_event(&world.vehicle, &event, world.now);
+        }
+        world.events.clear();
+        let mut out = [0; _];
+        while let Some((len, _)) = book.poll_transmit(&world.vehicle, &mut world.rng, &mut out) {
+            let Ok(Datagram::ListRequest { echo }) = Datagram::parse(&out[..len]) else {
+                panic!("not a request")
+            };
+            self.requests.push(echo);
+            answer.inspect(|it| _ = book.handle_datagram(&world.vehicle, &it.reply(echo)));
+        }
+    }
+
+    /// Has it handshake with a server that names `list`, and then gives that.
+    fn meet(&mut self, list: &AddressList) {
+        self.world.group.addresses = list.serial();
+        self.world.reboot();
+        self.report(Some(list));
+    }
+
+    fn beside(&self, home: &str) -> Vec<String> {
+        let further = self.book.beside(home.parse::<SocketAddr>().unwrap().into());
+        further.map(|it| SocketAddr::from(it).to_string()).collect()
+    }
+}
+
+#[test]
+fn a_list_is_fetched_once_and_only_when_a_welcome_names_a_later_one() {
+    let mut tracker = Tracker::new();
+    tracker.report(None);
+    assert!(tracker.requests.is_empty(), "the group has no list");
+
+    let list = signed(&tracker.world.group.root, 5, &OURS);
+    tracker.world.group.addresses = 5;
+    tracker.report(Some(&list));
+    assert!(
+        tracker.requests.is_empty(),
+        "a fleet would fetch it at once"
+    );
+
+    tracker.meet(&list);
+    tracker.report(Some(&list));
+    tracker.meet(&list);
+    assert_eq!(
+        (tracker.requests.len(), &tracker.beside(HOME)[..]),
+        (1, &OURS.map(String::from)[1..])
+    );
+}
+
+#[test]
+fn a_lost_request_is_repeated_but_only_a_few_times_for_each_handshake() {
+    let mut tracker = Tracker::new();
+    let list = signed(&tracker.world.group.root, 5, &OURS);
+    tracker.world.group.addresses = 5;
+    (0..20).for_each(|_| tracker.report(None));
+    assert_eq!(tracker.requests.len(), 4);
+
+    tracker.world.reboot();
+    tracker.report(None);
+    tracker.world.group.busy_ms = Some(1000);
+    tracker.report(Some(&list));
+    assert_eq!(tracker.requests.len(), 5, "the group is refusing");
+    tracker.world.group.busy_ms = None;
+    tracker.report(Some(&list));
+    assert_eq!(tracker.book.list(), Some(&list));
+}
+
+#[test]
+fn a_stolen_server_can_neither_forge_a_list_nor_alter_one_nor_bring_an_old_one_back() {
+    let mut tracker = Tracker::new();
+    let group = &tracker.world.group;
+    let (old, ours) = (
+        signed(&group.root, 4, &THIEFS),
+        signed(&group.root, 5, &OURS),
+    );
+    let later = signed(&group.root, 6, &OURS);
+    let others = [&RootKey::from_seed(&[6; 32]), &group.successor].map(|it| signed(it, 9, &THIEFS));
+    tracker.meet(&ours);
+
+    for list in others.iter().chain([&old]) {
+        tracker.world.group.addresses = u32::MAX;
+        tracker.world.reboot();
+        tracker.report(Some(list));
+    }
+    for bit in 0..8 * AddressList::BYTES {
+        let mut altered = later.0;
+        altered[bit / 8] ^= 1 << (bit % 8);
+        assert!(
+            !tracker.book.offer(&tracker.world.vehicle, &altered),
+            "bit {bit}"
+        );
+    }
+    assert_eq!(tracker.book.list(), Some(&ours));
+
+    tracker.meet(&later);
+    assert_eq!(
+        tracker.book.list(),
+        Some(&later),
+        "a false serial is not remembered"
+    );
+}
+
+#[test]
+fn a_reply_from_off_the_path_is_not_taken_and_spoils_nothing() {
+    let mut tracker = Tracker::new();
+    let list = signed(&tracker.world.group.root, 5, &OURS);
+    tracker.world.group.addresses = 5;
+    tracker.report(None);
+    let (echo, vehicle) = (tracker.requests[0], &tracker.world.vehicle);
+
+    assert!(!tracker.book.handle_datagram(vehicle, &list.reply(!echo)));
+    assert!(tracker.book.handle_datagram(vehicle, &list.reply(echo)));
+}
+
+#[test]
+fn a_new_root_ends_a_stolen_ones_list_whatever_its_serial() {
+    for has_a_list in [true, false] {
+        let mut tracker = Tracker::new();
+        let thiefs = signed(&tracker.world.group.root, u32::MAX, &THIEFS);
+        tracker.meet(&thiefs);
+        assert_eq!(tracker.beside(HOME), THIEFS[1..]);
+
+        tracker.world.group.roll(tracker.world.now);
+        let ours = has_a_list.then(|| signed(&tracker.world.group.root, 1, &OURS));
+        tracker.world.group.addresses = has_a_list.into();
+        tracker.report(ours.as_ref());
+        assert_eq!(tracker.book.list(), ours.as_ref());
+
+        tracker.world.reboot();
+        assert!(!AddressBook::default().offer(&tracker.world.vehicle, &thiefs.0));
+    }
+}
+
+#[test]
+fn a_list_adds_only_addresses_of_homes_family_and_only_if_it_names_home() {
+    let mut tracker = Tracker::new();
+    let both = ["[2001:db8::1]:7100", OURS[1], HOME, "[2001:db8::2]:7100"];
+    tracker.meet(&signed(&tracker.world.group.root, 1, &both));
+
+    assert_eq!(tracker.beside(HOME), [OURS[1]]);
+    assert_eq!(tracker.beside(OURS[1]), [HOME]);
+    assert_eq!(tracker.beside(both[0]), [both[3]]);
+    assert!(
+        tracker.beside("10.0.0.1:7100").is_empty() && tracker.beside("192.0.2.1:7101").is_empty()
+    );
+}
