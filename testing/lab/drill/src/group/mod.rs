@@ -181,7 +181,8 @@ impl<'a> Group<'a> {
                     *it = Mandate::for_just(Some(&archive), None);
                 }
             })?;
-            server.api.set_archive(Some(&archive), 0)
+            let present = server.api.directory()?.archive;
+            (server.api).set_archive(Some(&archive), present.map_or(0, |it| it.epoch))
         };
         self.insist("its archive", set)
     }
