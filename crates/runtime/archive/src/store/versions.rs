@@ -61,7 +61,9 @@ impl Store {
         };
         match kept.first().map(|it| self.delete_version(it)) {
             None => Ok(Some("the bucket has no versioning")),
-            Some(Ok(())) => Ok(Some("its key has s3:DeleteObjectVersion")),
+            Some(Ok(())) => Ok(Some(
+                "its key has s3:DeleteObjectVersion (on MinIO, s3:DeleteObject includes that, so add a Deny of it to the key's policy)",
+            )),
             Some(Err(Error::Denied(_))) => Ok(None),
             Some(Err(other)) => Err(other),
         }

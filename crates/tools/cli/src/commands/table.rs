@@ -97,11 +97,12 @@ impl Table {
     }
 }
 
-/// A restore that is refused, interrupted or still copying has a folder with no marker and no backup. A group that has
+/// A restore that is refused, interrupted or still copying has a folder with no marker and no backup. So has a group
+/// that was deleted from MinIO, which lists folders for as long as their objects have earlier versions. A group that has
 /// only lost its marker is not passed over, nor is one that cannot be looked at.
 fn is_unfounded(store: &Store, group: u64) -> bool {
     store.is_marked(group).is_ok_and(|it| !it)
-        && backups::shards(store, group).is_ok_and(|it| it.is_empty())
+        && backups::latest(store, group).is_ok_and(|it| it.is_empty())
 }
 
 /// As a reader would name it.
@@ -115,4 +116,22 @@ fn root_of(store: &Location, group: u64) -> String {
 
 fn parse_group(text: &str) -> anyhow::Result<u64> {
     u64::from_str_radix(text.trim_start_matches("group-"), 16).context("an id is 16 hex digits")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn folders_that_are_listed_but_have_no_objects_are_no_group() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir_all(dir.path().join("group-0000000000000007/backups/0")).unwrap();
+        let location = Location::from_operator(dir.path().to_str().unwrap()).unwrap();
+        let store = Store::new(&location.to_string(), &PathBuf::new()).unwrap();
+
+        assert_eq!(backups::shards(&store, 7).unwrap().len(), 1);
+        assert!(is_unfounded(&store, 7));
+    }
 }
