@@ -16,8 +16,8 @@ use crate::{TIMEOUT, failure::Permanent, topics};
 pub const KEY: &str = "cursors";
 /// The key of the record with the id of the sink that has the lane.
 pub const TAKEOVER_KEY: &str = "taken over";
-/// The newest segment is never compacted, and a helper reads all of it as it starts.
-const SEGMENT_BYTES: &str = "16777216";
+/// The newest segment is never compacted, and a helper reads all of it as it starts. Some hosted brokers refuse any less.
+const SEGMENT_BYTES: &str = "52428800";
 const ENOUGH_REPLICAS: usize = 3;
 
 /// The fewest that any partition has. One that is being moved lists its old replicas and its new.

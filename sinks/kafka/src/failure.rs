@@ -49,26 +49,51 @@ pub fn exit(lane: i32, error: &anyhow::Error) -> ! {
     process::exit(status)
 }
 
+pub fn is_a_wrong_setting(error: &KafkaError) -> bool {
+    code_of(error).and_then(setting_to_mend).is_some()
+}
+
+fn code_of(error: &KafkaError) -> Option<Code> {
+    match error {
+        KafkaError::Transaction(error) => Some(error.code()),
+        KafkaError::AdminOp(code) => Some(*code),
+        other => other.rdkafka_error_code(),
+    }
+}
+
 /// `None` if trying again may help.
 fn advice(error: &KafkaError) -> Option<&'static str> {
-    let code = match error {
-        KafkaError::ClientConfig(..) | KafkaError::ClientCreation(_) => {
-            return Some("check --properties");
-        }
-        KafkaError::Transaction(error) => error.code(),
-        KafkaError::AdminOp(code) => *code,
-        other => other.rdkafka_error_code()?,
-    };
-    match code {
+    if let KafkaError::ClientConfig(..) | KafkaError::ClientCreation(_) = error {
+        return Some("check --properties");
+    }
+    match code_of(error)? {
         // To try again would fence the other in turn.
         Code::Fenced | Code::ProducerFenced => Some(
-            "another sink has taken over this lane, or this one was paused for longer than transaction.timeout.ms",
+            "another sink has taken over this lane, or this one was paused or held up for longer than transaction.timeout.ms",
         ),
         Code::TopicAuthorizationFailed
         | Code::ClusterAuthorizationFailed
         | Code::TransactionalIdAuthorizationFailed => {
             Some("docs/kafka.md lists the rights that the sink needs")
         }
-        _ => None,
+        code => setting_to_mend(code),
     }
+}
+
+fn setting_to_mend(code: Code) -> Option<&'static str> {
+    Some(match code {
+        Code::InvalidTransactionTimeout => {
+            "set transaction.timeout.ms in --properties to at most the brokers' transaction.max.timeout.ms"
+        }
+        Code::UnsupportedCompressionType => "set another compression.type in --properties",
+        Code::MessageSizeTooLarge | Code::MessageBatchTooLarge => {
+            "raise the topic's max.message.bytes, or lower batch.size in --properties"
+        }
+        Code::InvalidTopic => "check --topic and --cursor-topic",
+        Code::InvalidConfig | Code::PolicyViolation => {
+            "the brokers refuse a topic with the cursors' cleanup.policy, min.insync.replicas or segment.bytes; \
+             make it yourself, as docs/kafka.md says"
+        }
+        _ => return None,
+    })
 }

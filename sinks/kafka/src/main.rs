@@ -29,7 +29,7 @@ use rdkafka::ClientConfig;
 
 use crate::{cursors::CursorLog, failure::Permanent, transactions::Transactions};
 
-/// For each step that waits for a broker. It is well short of `transaction.timeout.ms`, so that a helper gives up
+/// For each step that waits for a broker, or for the next delivery. It is well short of `transaction.timeout.ms`, so that a helper gives up
 /// before the broker ends its transaction, which would look like being fenced.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -114,6 +114,10 @@ fn settings(arguments: &Arguments) -> anyhow::Result<ClientConfig> {
         .set("client.id", "wrenfield")
         .set("compression.type", "lz4")
         .set("linger.ms", "20")
+        // A full queue holds up the feed, so a transaction takes only what the brokers can soon be given.
+        .set("queue.buffering.max.kbytes", "1024")
+        // So that even slow brokers are often heard from.
+        .set("batch.size", "131072")
         // As Java's clients do, so that the topic can be joined with theirs.
         .set("partitioner", "murmur2_random");
     if let Some(file) = &arguments.properties {

@@ -1,6 +1,7 @@
 //! One lane's producer. Each transaction holds some reports, and the cursors that follow them.
 
 use std::{
+    mem,
     sync::{
         OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -42,7 +43,12 @@ impl ClientContext for Listener {
     /// Brokers that have all restarted may have lost what they acknowledged, so we go by what they then have and
     /// not by what we sent. That cannot wait for the main thread: librdkafka would carry on as soon as it reconnected.
     fn error(&self, error: KafkaError, reason: &str) {
-        if error.rdkafka_error_code() != Some(RDKafkaErrorCode::AllBrokersDown) {
+        let code = error.rdkafka_error_code();
+        // librdkafka gives the same code when a connection breaks amid the exchange, and then quotes an error of its own.
+        if code == Some(RDKafkaErrorCode::Authentication) && !reason.contains("Local: ") {
+            let refusal = Permanent(format!("{reason}; check the sasl.* lines of --properties"));
+            failure::exit(self.lane, &anyhow!(refusal));
+        } else if code != Some(RDKafkaErrorCode::AllBrokersDown) {
             // A step that fails says only that it timed out.
             failure::note(reason);
         } else if self.has_producer_id.load(SeqCst) {
@@ -54,10 +60,14 @@ impl ClientContext for Listener {
 impl ProducerContext for Listener {
     type DeliveryOpaque = ();
 
-    /// A record that was not delivered needs nothing here, since librdkafka then refuses to commit.
+    /// librdkafka refuses to commit after a record that was not delivered, but does not say why.
     fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
-        if let Ok(record) = result {
-            self.mark.get_or_init(|| record.offset());
+        match result {
+            Ok(record) => _ = self.mark.get_or_init(|| record.offset()),
+            Err((error, _)) if failure::is_a_wrong_setting(error) => {
+                failure::exit(self.lane, &error.clone().into())
+            }
+            Err(_) => {}
         }
     }
 }
@@ -147,9 +157,12 @@ impl<'a> Transactions<'a> {
     }
 
     fn flush(&self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + TIMEOUT;
+        let (mut waiting, mut deadline) = (i32::MAX, Instant::now());
         // One long flush would look only every 100 ms.
         while self.producer.flush(POLL).is_err() {
+            if mem::replace(&mut waiting, self.producer.in_flight_count()) > waiting {
+                deadline = Instant::now() + TIMEOUT;
+            }
             ensure!(Instant::now() < deadline, "the brokers do not answer");
         }
         Ok(())
