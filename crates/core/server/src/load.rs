@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use crate::{Counters, overload::Shedder};
+use crate::{
+    Counters,
+    overload::{CpuPressure, Shedder},
+};
 
 #[derive(Default)]
 pub(crate) struct Load {
     pub counters: Counters,
+    pub cpu: CpuPressure,
     pub shedder: Shedder,
     pub refusals: crate::overload::Refusals,
     /// By all of this process's replicas.

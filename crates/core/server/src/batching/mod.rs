@@ -6,8 +6,11 @@
 //! its usual [`senders`] have been heard. A report waits once, and a follower gets all its leaders' entries together and
 //! syncs them once.
 //!
-//! Reports for a far site's shards are the slowest of all, and may miss the proposal that they were sent
-//! for. So they may have a shorter batch interval of their own. At the design's 833 reports a second:
+//! A server spends the CPU that it has free on a short interval, once it has reports enough to share one. One that is short of CPU, or whose
+//! network is congested, lengthens the interval as far as the budget for the wait allows.
+//!
+//! Reports for a far site's shards are the slowest of all, and may miss the proposal that they were sent for. So they
+//! may then have a shorter batch interval of their own. At 833 reports a second:
 //!
 //! ```text
 //! 0 ms          2 to 7    by 14              33            35 to 40  by 47              67
@@ -72,17 +75,20 @@ const fn rates(near: u32, far: u32, propose: u32, is_light: bool) -> Rates {
     }
 }
 
-/// By load, in reports a second. A busier server fills a batch sooner, so it can spare its reports some
-/// of the wait for little CPU.
-const RATES_BY_LOAD: [(u64, Rates); 5] = [
-    // With nothing to batch a short batch interval is free, and a sudden load finds it ready.
-    (0, rates(60, 60, 60, false)),
+/// With nothing to batch a short batch interval is free, and a sudden load finds it ready.
+const IDLE: Rates = rates(60, 60, 60, false);
+/// While CPU is free. It costs a lightly loaded server a tenth of a core. An interval of 2 ms would take 10 ms more off
+/// the wait, for over twice that. See journal/batches-follow-free-cpu.md.
+const PROMPT: Rates = rates(90, 90, 90, false);
+/// In reports a second. Below it nearly every report would have an entry to itself, and nine times the syncs.
+const PROMPT_FROM: u64 = 100;
+/// Otherwise, by load in reports a second. These are the longest intervals that keep a far report's wait under 250 ms.
+const SPARING_BY_LOAD: [(u64, Rates); 3] = [
     // At so low a load, a longer wait does not enlarge forwarded batches. It does put more reports in
     // each Raft entry, which saves syncs.
     (1, rates(30, 30, 10, true)),
-    (100, rates(15, 30, 30, true)),
+    (PROMPT_FROM, rates(15, 30, 30, true)),
     (2_000, rates(30, 30, 30, false)),
-    (6_000, rates(90, 90, 90, false)),
 ];
 
 /// What input is to do to a server that is between two turns.
@@ -122,7 +128,7 @@ pub(crate) struct BatchTimer {
 impl BatchTimer {
     pub fn new(now: Duration) -> Self {
         Self {
-            rates: RATES_BY_LOAD[0].1,
+            rates: IDLE,
             load: 0,
             is_idle: true,
             near_from: now,
@@ -308,11 +314,12 @@ impl BatchTimer {
         } else {
             (3 * self.load + a_second) / 4
         };
-        self.rates = RATES_BY_LOAD
-            .iter()
-            .rfind(|(load, _)| self.load >= *load)
-            .expect("the first is for no load")
-            .1;
+        self.rates = match SPARING_BY_LOAD.iter().rfind(|(load, _)| self.load >= *load) {
+            None => IDLE,
+            Some((_, sparing)) if is_congested || load.cpu.is_short() => *sparing,
+            Some((_, sparing)) if self.load < PROMPT_FROM => *sparing,
+            Some(_) => PROMPT,
+        };
         if !is_congested
             && load
                 .saw_stop_and_wait_at

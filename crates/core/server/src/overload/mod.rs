@@ -4,6 +4,7 @@
 
 mod class;
 pub(crate) mod congestion;
+mod cpu;
 mod delay;
 mod gate;
 mod query_gate;
@@ -13,6 +14,7 @@ mod shedder;
 mod waitlist;
 
 pub(crate) use class::{Class, MAX_FRESH_BYTES};
+pub(crate) use cpu::CpuPressure;
 pub use delay::QueueDelay;
 pub(crate) use gate::{Gate, Terms};
 pub(crate) use query_gate::{Pass, QueryGate};

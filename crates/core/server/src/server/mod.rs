@@ -223,6 +223,7 @@ impl Server {
     /// Takes a fresh reading of the calling thread's time. Ten a second are enough.
     pub fn on_cpu_time(&mut self, now: Duration, cpu: crate::CpuTime) {
         self.load.counters.waited_for_core = cpu.waited;
+        self.load.cpu.observe(cpu.used, cpu.waited, now);
         self.slow.checks.on_cpu_time(cpu, now);
     }
 
