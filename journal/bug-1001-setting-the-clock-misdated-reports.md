@@ -1,6 +1,6 @@
 # Bug 1001: a clock that was set forward misdated the reports that waited
 
-Status: fixed for a step between two dates, by [a later design](made-ms-is-a-bound.md). A step while the vehicle is off is open, and `known_issue_1001_nor_does_one_while_the_vehicle_is_off` is expected to fail. The rest of this entry is from before that.
+Status: fixed, for a step between two dates by [one design](made-ms-is-a-bound.md), and for one while the vehicle is off by [another](time-off-is-vouched-for.md). The rest of this entry is from before both.
 
 The Rust client dated reports by the wall clock, since that runs through sleeps and restarts. When NTP set it forward, every report in the outbox became that much older.
 

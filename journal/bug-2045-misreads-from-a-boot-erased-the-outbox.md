@@ -1,8 +1,9 @@
 # Bug 2045: misreads from a boot through one push erased the whole outbox
 
-Status: fixed by [a later design](unknown-is-not-gone.md), which keeps reports out of the staked sectors. It is open for those that an earlier release left there, and `known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake` is expected to fail.
+Status: fixed, by [a survey before any erasure](no-erasure-before-a-read.md). The test is `nor_does_it_change_a_sector_that_is_in_use_whatever_the_misread`.
 
-That remainder cannot be avoided. A chip that reads as erased throughout gives the readings of a new one, only a write tells them apart, and earlier releases may have used any sector. It is no longer silent, if the chip took the test's pattern. A boot that finds that beside an earlier release's checkpoint counts one more report as lost, until a checkpoint of this release has stored the count. It is one too many if the stakes held none of the newest. The test is `that_loss_is_made_known_though_they_were_the_newest`.
+[An earlier design](unknown-is-not-gone.md) kept reports out of the staked sectors, and held that those which an earlier release had left there could not be spared. It made that loss known, as two spells in one boot still need.
+A boot that finds the test's pattern beside an earlier release's checkpoint counts one more report as lost, until a checkpoint of this release has stored the count.
 
 A second tester read this and found no fault. Release 0.3.0's outbox wrote no such pattern, so its sound flash counts no loss.
 

@@ -1,6 +1,8 @@
 # Bug 3153: four sectors can lose their latest checkpoint
 
-Status: open. It is what is left of [bug 2045](bug-2045-misreads-from-a-boot-erased-the-outbox.md) in the least flash.
+Status: fixed, by [a survey before any erasure](no-erasure-before-a-read.md). The tests are `so_do_four` and `so_does_one_whose_chips_have_only_four_sectors`. The rest of this entry is from before that.
+
+It was what was left of [bug 2045](bug-2045-misreads-from-a-boot-erased-the-outbox.md) in the least flash.
 
 Four sectors lend the stake to a checkpoint. A power cut can leave the latest only there, and a boot that misreads then erases it.
 

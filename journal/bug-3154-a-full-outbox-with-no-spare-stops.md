@@ -1,6 +1,6 @@
 # Bug 3154: a full outbox with no spare stopped if a sector died
 
-Status: fixed, but for bugs 3182 and 3184 below. It lost nothing, and each ack gave `WRENFIELD_FLASH_FAILED`.
+Status: fixed. What is left of bugs 3182 and 3184 is [a limit](#what-is-a-limit). It lost nothing, and each ack gave `WRENFIELD_FLASH_FAILED`.
 
 [The last checkpoint is never erased](unknown-is-not-gone.md). So if the other's sector dies while all the rest hold reports, the outbox has only the room that is left in one sector. Release 0.3.0 wrote over it, and risked bug 3007.
 
@@ -27,9 +27,25 @@ The first try renumbered after a reboot, since a boot took the reports of the la
 |---|---|---|
 | 3180 | After an urgent report and a boot, it took its sent reports for unsent. It was renumbered, and repeated up to 32 | Fixed. `nor_does_an_urgent_report_make_it_repeat_any` |
 | 3181 | With no position stored, a cut between the erasure and the checkpoint left two sectors free. So it did not seem cramped, and repeated 16 reports with no renumbering | Now renumbered, since a boot also doubts a flash that lacks its front. The repeat remains, and the 16 saved reports that were erased are counted as lost |
-| 3182 | A cut within that erasure leaves a torn report. It is renumbered, repeats those before that, and stops as it did before the fix | Open. `known_issue_3182_nor_does_it_stop_it` |
-| 3184 | That reports pushed after a boot were sent is known only in RAM. If one then decays, the next boot may not count across it, so it is renumbered and repeats the rest | Open. To count across it could erase unsaved reports. `known_issue_3184_nor_does_a_report_that_decays_once_it_is_saved_repeat_others` |
+| 3182 | A cut within that erasure leaves a torn report. It is renumbered, repeats those before that, and stops as it did before the fix | It no longer stops. The repeat is a limit |
+| 3184 | That reports pushed after a boot were sent is known only in RAM. If one then decays, the next boot may not count across it, so it is renumbered and repeats the rest | A limit. To count across it could erase unsaved reports |
 
 Bug 3184 was the one failure among the random lives of seeds 700,000 to 701,999, with every mix of faults. There a spell of refused writes had made four sound sectors cramped.
 
 By reading, and untested: bug 3181 can still be silent if one ack frees two sectors and the later is erased. That takes five sectors or more, filled by an earlier release that never stored a position.
+
+## What is a limit
+
+**It no longer stops.** A cramped outbox gives up a destroyed report in RAM too. The objection above was that a boot's count would be out by one. That can only repeat a report, and [every release by count](bug-3155-a-silent-chip-believes-a-clones-count.md) is now told of.
+
+**A spell of refused writes no longer cramps sound sectors.** With four sectors, power cuts and such spells renumbered 6 of 2,000 random lives. A sector that reads as erased is now taken for dead only after 64 tries, and none is renumbered. One that will not erase is dead at once.
+
+**The repeats cannot be ended.** With one working sector for checkpoints, nothing can be stored without erasing the last. So two pasts leave the same flash and the same count at the group.
+In one, these reports were sent, and one then decayed or was torn. In the other, the group has newer ones that were wiped, and these were never sent. To erase them could lose them, and to wait stops the vehicle for good. So it sends them again, and says so by a renumbering.
+
+| Option | Why not |
+|---|---|
+| Refuse four sectors, or let them hold one sector of reports | Five with two dead are just as cramped, and so is what an earlier release filled. It would halve, or take away, the room for alarms of firmware that followed the guide of 0.3.0 |
+| Keep the last room for the checkpoints that delivery needs | A torn write uses it up too |
+
+The tests are `a_power_cut_as_it_makes_room_does_not_stop_it_and_loses_no_report_and_repeats_none_in_silence` and `a_report_that_decays_once_it_is_saved_has_others_repeated_only_with_a_renumbering`.

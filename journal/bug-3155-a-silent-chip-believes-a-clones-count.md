@@ -28,3 +28,19 @@ It cost about 2.5 KB of the example's flash. No longer inlining seven small func
 **Bug 3183, fixed, went round the claim.** If the clone had saved exactly one report more than the vehicle held, the last was taken for either kind, and the others were erased unread. Ten of ten were lost with no sign. The chip must now answer first. That holds back no alarm, since the renumbering that follows needs the chip too. The test is `a_silent_chips_reports_outlast_a_clone_that_has_saved_one_more`.
 
 The two cases under "Also left" are silent losses, and have no test.
+
+## Every account now has its grounds
+
+Patience turned "unknown" into "lost" inside the account, and each caller had to remember that. An account now comes with its *grounds*: a hash, a count across a proven hole, or an unknown. One match erases, and never on an unknown.
+That ends both cases under "Also left". A late welcome is as if it were lost. An urgent report that only its earlier place would account for waits for the chip, and so does the next.
+
+**Bug 3260, fixed,** was found on the way. If the *urgent* chip was the silent one, sound ordinary reports were erased for a clone's, though their hash had shown that the group lacked them.
+
+**A release by count is told of.** It gave a plain `WRENFIELD_ACKED`, and its counter ended with the boot. It now gives `WRENFIELD_UNCHECKED`, or a warning in Rust and `send`. The count is stored in the same checkpoint as the release.
+
+**It stays a known issue, since a design could end it.** Neither of these was built:
+
+| Design | What it needs |
+|---|---|
+| Store each packet's end before it is sent | About 4% more wear in a backlog, and room that a full outbox lacks. Where an end is missing it must repeat reports |
+| Have the group say whether another ticket has saved reports since the vehicle's own last | A ticket's identity in the welcome and in each session's state, and a checkpoint at each handshake. It has no such gap, and is the better |

@@ -27,6 +27,6 @@ A date that is behind the last report counts as no date. Otherwise a flat batter
 
 ## What is left
 
-A date that is set forward while the vehicle is off reads exactly as more time off. To count neither would date every report that waits through a night late by that night. So the bound assumes that it does not happen, and [the limits](../docs/limits.md#times-of-making) say so.
+A date that is set forward while the vehicle is off reads exactly as more time off. To count neither would date every report that waits through a night late by that night. So the bound at first assumed that it does not happen. Now [the caller says](time-off-is-vouched-for.md).
 
 The tests are in `tests/protocol/times.rs`. `no_life_of_boots_and_settings_dates_a_report_before_it_was_made` tries 200 random lives.

@@ -50,8 +50,8 @@ typedef struct {
     /* Must be fit for keys: a hardware generator, or a DRBG that it seeds. */
     void (*random)(void *context, uint8_t *bytes, size_t length);
 
-    /* NOR flash for the outbox alone, addressed from 0. Nothing is written twice between erasures, and
-     * every write is read back, so failures need not be reported. `bytes` may have any alignment. Give
+    /* NOR flash for the outbox alone, addressed from 0. Unless it misreads, nothing is written twice between
+     * erasures. Every write is read back, so failures need not be reported. `bytes` may have any alignment. Give
      * zeros for what cannot be read. Erase it all before giving a device another vehicle's credentials. */
     void (*flash_read)(void *context, uint32_t address, uint8_t *bytes, size_t length);
     void (*flash_write)(void *context, uint32_t address, const uint8_t *bytes, size_t length);
@@ -87,6 +87,9 @@ enum {
     /* Some reports decayed in flash before the group had them. The rest go on, and some may have been
      * acknowledged just now. wrenfield_flash_damage has the count. */
     WRENFIELD_REPORTS_LOST = 7,
+    /* In place of WRENFIELD_ACKED, if a report has decayed and those around it were erased on the group's count
+     * alone. They are saved, unless another device has used these credentials. */
+    WRENFIELD_UNCHECKED = 8,
 
     WRENFIELD_BAD_GEOMETRY = -1,
     WRENFIELD_BAD_LENGTH = -2, /* a report is 1 to WRENFIELD_MAX_REPORT_BYTES */
@@ -97,7 +100,8 @@ enum {
     WRENFIELD_NO_COMMAND = -7,      /* there is none to finish */
 };
 
-/* Takes up whatever the flash holds. Flash that seems blank must first read back a write, which takes a few erasures.
+/* Takes up whatever the flash holds. Give new flash erased: it must show that it reads before any of it is erased
+ * here, and all zeros cannot. The same holds for the urgent outbox and the inbox.
  * Both arguments are copied. If it fails, make no other call. After WRENFIELD_FLASH_FAILED call it again, since the
  * chip may not have been awake. */
 wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_credentials *credentials,
@@ -107,7 +111,7 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
 
 /* The same, and the group learns that the report was made at `now_ms`, however long it waits. Time while the
- * device is off counts only with wrenfield_set_date. */
+ * device is off counts only with wrenfield_set_steady_date. */
 wrenfield_status wrenfield_push_at(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *report, size_t length);
 
 /* Urgent reports have a range of flash of their own, so that a full backlog cannot keep one out. Only the flash
@@ -163,9 +167,7 @@ typedef struct {
     uint32_t corrected_reads; /* since wrenfield_init; one wrong bit in a record costs nothing */
     uint32_t failed_writes;   /* and erasures, since wrenfield_init; another sector is then used */
     uint32_t renumberings;    /* in the flash's whole life; a power cut may take WRENFIELD_RENUMBERED */
-    /* Since wrenfield_init: erased on the group's count alone, since one of them was destroyed. They are saved,
-     * unless another device has used these credentials. */
-    uint32_t unchecked_reports;
+    uint32_t unchecked_reports; /* in the flash's whole life; see WRENFIELD_UNCHECKED */
 } wrenfield_damage;
 
 wrenfield_damage wrenfield_flash_damage(const wrenfield_vehicle *vehicle);
@@ -210,9 +212,13 @@ void wrenfield_check_for_commands(wrenfield_vehicle *vehicle);
 bool wrenfield_inbox_is_idle(const wrenfield_vehicle *vehicle);
 
 /* Gives the true date, as from GNSS. The inbox then rejects a command that has expired, whatever a server says.
- * With no inbox it only dates reports, and any clock that runs while the device is off will do. Call it early in each
- * boot, and whenever that clock is set. A jump between two calls is taken for a setting, and ages no report. */
+ * Call this one if the clock may have been set since the last date, in this boot or an earlier one. Its jump then
+ * ages no report, so those from before a spell off are dated late by that spell. */
 void wrenfield_set_date(wrenfield_vehicle *vehicle, uint64_t now_ms, uint64_t ms_since_1970);
+
+/* The same, if the clock has not been set since the last date, or both dates are true. Its jump is then time spent
+ * off, and counts. Call it early in each boot. With no inbox, any clock that runs while the device is off will do. */
+void wrenfield_set_steady_date(wrenfield_vehicle *vehicle, uint64_t now_ms, uint64_t ms_since_1970);
 
 /* You define this. It is called only on a bug in the library, and must not return: reset the device. */
 void wrenfield_panic(void);

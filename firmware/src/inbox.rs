@@ -126,3 +126,12 @@ pub extern "C" fn wrenfield_set_date(vehicle: &mut Vehicle, now_ms: u64, date_ms
         inbox.set_date(date_ms, Duration::from_millis(now_ms));
     }
 }
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_set_steady_date(vehicle: &mut Vehicle, now_ms: u64, date_ms: u64) {
+    let date = Duration::from_millis(date_ms);
+    (vehicle.logic).set_steady_date(date, Duration::from_millis(now_ms));
+    if let Some(inbox) = vehicle.inbox.get_mut() {
+        inbox.set_date(date_ms, Duration::from_millis(now_ms));
+    }
+}

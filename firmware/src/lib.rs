@@ -48,6 +48,8 @@ pub enum Status {
     Renumbered = 6,
     /// Some reports decayed in flash before the group had them.
     ReportsLost = 7,
+    /// Some reports have left the outbox on the group's count alone.
+    Unchecked = 8,
     /// The platform's sectors or writes are outside the outbox's limits.
     BadGeometry = -1,
     /// What was given is empty or too long.
@@ -229,6 +231,7 @@ pub unsafe extern "C" fn wrenfield_receive(
             Status::Renumbered
         }
         Ok(Event::Acked(Acked { lost: 1.., .. })) => Status::ReportsLost,
+        Ok(Event::Acked(Acked { unchecked: 1.., .. })) => Status::Unchecked,
         Ok(Event::Acked(Acked { released, .. })) if !released.is_empty() => Status::Acked,
         Ok(Event::Acked(Acked {
             outcome:

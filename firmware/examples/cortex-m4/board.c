@@ -44,16 +44,16 @@ static void random_bytes(void *context, uint8_t *bytes, size_t length) {
     if (semihost(READ, (uintptr_t[]){file, (uintptr_t)bytes, length})) wrenfield_panic();
 }
 
-/* The context is where the range of flash starts. */
+/* The context is where the range of flash starts. Every bit is stored inverted, so that new PSRAM reads as erased. */
 static void flash_read(void *context, uint32_t address, uint8_t *bytes, size_t length) {
-    memcpy(bytes, (uint8_t *)context + address, length);
+    for (size_t at = 0; at < length; at++) bytes[at] = ~((uint8_t *)context)[address + at];
 }
 
 static void flash_write(void *context, uint32_t address, const uint8_t *bytes, size_t length) {
-    for (size_t at = 0; at < length; at++) ((uint8_t *)context)[address + at] &= bytes[at];
+    for (size_t at = 0; at < length; at++) ((uint8_t *)context)[address + at] |= ~bytes[at];
 }
 
-static void flash_erase(void *context, uint32_t address) { memset((uint8_t *)context + address, 0xff, SECTOR_BYTES); }
+static void flash_erase(void *context, uint32_t address) { memset((uint8_t *)context + address, 0, SECTOR_BYTES); }
 
 static uint8_t element_byte(void) {
     uint8_t byte;

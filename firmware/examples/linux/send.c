@@ -93,6 +93,7 @@ static void step(void) {
         warnx("reports lost so far: %u", wrenfield_flash_damage(&vehicle).lost_reports);
         has_lost = 1;
         break;
+    case WRENFIELD_UNCHECKED: warnx("some reports around a destroyed one were erased unchecked"); break;
     case WRENFIELD_REVOKED: errx(1, "this vehicle has been revoked");
     case WRENFIELD_FLASH_FAILED: errx(1, "the outbox failed");
     }
@@ -108,7 +109,10 @@ int main(int argc, char **argv) {
 
     outbox = open(argv[2], O_RDWR | O_CREAT | O_DSYNC, 0600);
     if (outbox >= 0 && flock(outbox, LOCK_EX | LOCK_NB)) err(1, "cannot lock %s; is another run using it?", argv[2]);
-    if (outbox < 0 || ftruncate(outbox, SECTORS * SECTOR_BYTES)) err(1, "%s", argv[2]);
+    if (outbox < 0) err(1, "%s", argv[2]);
+    /* New flash comes erased. */
+    for (uint32_t sector = lseek(outbox, 0, SEEK_END) / SECTOR_BYTES; sector < SECTORS; sector++)
+        flash_erase(NULL, sector * SECTOR_BYTES);
     if (getaddrinfo(argv[3], argv[4], &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &addresses)) errx(1, "no such address");
     connect_to_next_address();
 

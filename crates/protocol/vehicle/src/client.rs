@@ -65,6 +65,12 @@ pub enum ClientError {
         "damage to the outbox has destroyed {0} of its reports, which are lost; check this vehicle's storage"
     )]
     Lost(usize),
+    /// Also a warning. See [`Acked::unchecked`].
+    #[error(
+        "damage to the outbox kept {0} of its reports from being checked against the group's; they are saved, \
+         unless another device has used these credentials, as `wrenfield query` would show"
+    )]
+    Unchecked(usize),
     /// The UDP socket could not be bound, read or written.
     #[error("the UDP socket failed: {0}")]
     Socket(io::Error),
@@ -74,6 +80,16 @@ pub enum ClientError {
     /// The inbox's storage failed. The command is fetched again later.
     #[error("the inbox failed: {0}")]
     Inbox(io::Error),
+}
+
+impl ClientError {
+    /// Whether it only tells of something, and the next call carries on.
+    pub fn is_warning(&self) -> bool {
+        matches!(
+            self,
+            Self::Renumbered(_) | Self::Lost(_) | Self::Unchecked(_)
+        )
+    }
 }
 
 impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
@@ -193,8 +209,20 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     /// It tells the vehicle the date too, since that goes on through a sleep or a restart.
     fn now(&mut self) -> Duration {
         let now = self.started.elapsed();
-        self.vehicle.set_steady_date(self.clock.date(now), now);
+        match self.clock.date(now) {
+            (date, false) => self.vehicle.set_date(date, now),
+            (date, true) => {
+                self.vehicle.set_steady_date(date, now);
+                self.clock.store();
+            }
+        }
         now
+    }
+
+    /// Says that the wall clock is not set between a run and the first after a reboot, so the time between them counts.
+    /// Otherwise reports that wait through a reboot are dated late by that time. Call it before anything else.
+    pub fn trust_the_wall_clock(&mut self) {
+        self.vehicle.trust_first_date();
     }
 
     /// See [`Vehicle::link_is_back`].
@@ -295,6 +323,10 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                     Event::Acked(Acked {
                         lost: count @ 1.., ..
                     }) => Err(ClientError::Lost(count)),
+                    Event::Acked(Acked {
+                        unchecked: count @ 1..,
+                        ..
+                    }) => Err(ClientError::Unchecked(count)),
                     Event::Revoked
                     | Event::Acked(Acked {
                         outcome: Outcome::Revoked,

@@ -1,6 +1,6 @@
 //! What a vehicle must remember of its clock, so that no report that outlives a boot is dated before it was made.
 //!
-//! Reports are stamped by the vehicle's own clock, which only counts time that has passed. At a boot's first date it jumps
+//! Reports are stamped by the vehicle's own clock, which only counts time that has passed. At a steady date it jumps
 //! forward by the time spent off. Two things would make that jump too great for some reports, so both are stored.
 
 /// Boots that stamp reports before they have a date are told apart up to this many. Then the oldest two are merged,
@@ -11,7 +11,7 @@ const OPEN: u32 = u32::MAX;
 /// For an [`Outbox`](crate::Outbox) to keep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Clock {
-    /// How far the date has been set forward while the vehicle ran.
+    /// How far the date has gone forward by jumps that may have been settings.
     pub(crate) lead_ms: u64,
     /// The newest is last.
     guesses: [Guess; GUESSES],

@@ -223,6 +223,10 @@ impl Outbox for DiskOutbox {
         self.change(|outbox| outbox.release(count, position))
     }
 
+    fn count_unchecked(&mut self, count: usize) {
+        self.outbox.count_unchecked(count);
+    }
+
     fn directory(&self) -> Option<&Path> {
         Some(&self.directory)
     }

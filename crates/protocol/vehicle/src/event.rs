@@ -74,6 +74,9 @@ pub struct Acked {
     /// How many reports, next after those, the outbox could not read and the group does not have. They are
     /// gone, and the reports behind them take their sequence numbers.
     pub lost: usize,
+    /// How many reports were erased on the group's count alone, since one of them was destroyed and no hash could be
+    /// taken. They are saved, unless another device has used these credentials.
+    pub unchecked: usize,
     pub(crate) extras: Option<Boxed<ExtrasBuf>>,
 }
 
@@ -88,6 +91,7 @@ impl Acked {
             renumbered: None,
             was_urgent: false,
             lost: 0,
+            unchecked: 0,
             extras: None,
         }
     }

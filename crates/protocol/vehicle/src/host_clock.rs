@@ -1,7 +1,8 @@
 //! The clock by which a [`Client`](crate::Client) dates reports. It runs through sleeps and restarts, but is never set.
 //!
 //! Only the wall clock runs while the machine is off, and NTP or an operator may set that at any time. So it is read once in each
-//! boot of the machine, and the uptime counts from there. Where there is no `/proc`, it is just the wall clock.
+//! boot of the machine, and the uptime counts from there. That reading may hide a setting, so it is not *steady*. Nor is any where
+//! there is no `/proc`.
 
 use std::{
     fs,
@@ -16,7 +17,7 @@ const NOTICED_MS: u64 = 1000;
 /// All times are in milliseconds.
 #[derive(Default)]
 pub(crate) struct HostClock {
-    /// Keeps the next three between runs. Without it, a setting of the wall clock between them counts as time.
+    /// Keeps the next three between runs. Without it, no time between them is counted.
     file: Option<PathBuf>,
     boot_id: String,
     /// What this clock said when the machine booted.
@@ -25,6 +26,7 @@ pub(crate) struct HostClock {
     wall_ahead: i64,
     /// The wall clock less the caller's, when the uptime was last read. It changes only at a sleep or a setting.
     checked: Option<i64>,
+    is_unstored: bool,
 }
 
 impl HostClock {
@@ -44,8 +46,8 @@ impl HostClock {
         Self { file, ..stored }
     }
 
-    /// `now` is by any monotonic clock.
-    pub fn date(&mut self, now: Duration) -> Duration {
+    /// The date, and whether it is steady. `now` is by any monotonic clock.
+    pub fn date(&mut self, now: Duration) -> (Duration, bool) {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.date_by(wall, now, boot)
     }
@@ -55,19 +57,22 @@ impl HostClock {
         wall: Duration,
         now: Duration,
         boot: impl FnOnce() -> Option<(String, i64)>,
-    ) -> Duration {
-        let wall = wall.as_millis() as i64;
+    ) -> (Duration, bool) {
+        let (wall, mut is_steady) = (wall.as_millis() as i64, true);
         let lead = wall - now.as_millis() as i64;
         if self
             .checked
             .is_none_or(|it| it.abs_diff(lead) >= NOTICED_MS)
         {
             self.checked = Some(lead);
-            if let Some((id, uptime)) = boot() {
+            let boot = boot();
+            is_steady = boot.as_ref().is_some_and(|it| it.0 == self.boot_id);
+            if let Some((id, uptime)) = boot {
                 self.follow(id, uptime, wall);
             }
         }
-        Duration::from_millis(wall.saturating_sub(self.wall_ahead).max(0) as u64)
+        let date = wall.saturating_sub(self.wall_ahead).max(0);
+        (Duration::from_millis(date as u64), is_steady)
     }
 
     fn follow(&mut self, boot_id: String, uptime: i64, wall: i64) {
@@ -79,14 +84,16 @@ impl HostClock {
         }
         let wall_ahead = (wall - uptime).saturating_sub(self.at_boot);
         if is_new_boot || wall_ahead.abs_diff(self.wall_ahead) >= NOTICED_MS / 2 {
-            self.wall_ahead = wall_ahead;
-            self.store();
+            (self.wall_ahead, self.is_unstored) = (wall_ahead, true);
         }
     }
 
+    /// Call it once the outbox has allowed for any date that was not steady, since the next run's will be.
     /// A failure can cost only the dates of reports, so it must not stop them.
-    fn store(&self) {
-        if let Some(file) = &self.file {
+    pub fn store(&mut self) {
+        if std::mem::take(&mut self.is_unstored)
+            && let Some(file) = &self.file
+        {
             let text = format!("{} {} {}\n", self.boot_id, self.at_boot, self.wall_ahead);
             let new = file.with_extension("new");
             let sync = |path: &Path| fs::File::open(path)?.sync_all();
@@ -112,23 +119,23 @@ mod tests {
 
     /// Bug 1001.
     #[test]
-    fn it_counts_sleeps_and_time_off_but_not_a_setting_of_the_wall_clock() {
+    fn it_counts_sleeps_but_not_a_setting_of_the_wall_clock_and_doubts_time_off() {
         let folder = tempfile::tempdir().unwrap();
         let open = || HostClock::open(Some(folder.path()));
         let read = |clock: &mut HostClock, wall, now, id: &str, uptime: i64| {
             let [wall, now] = [wall, now].map(Duration::from_secs);
             let boot = || Some((id.into(), 1000 * uptime));
-            clock.date_by(wall, now, boot).as_secs()
+            let (date, is_steady) = clock.date_by(wall, now, boot);
+            clock.store();
+            (date.as_secs(), is_steady)
         };
         let clock = &mut open();
-        assert_eq!(read(clock, 1000, 0, "a", 50), 1000);
-        assert_eq!(read(clock, 5010, 10, "a", 60), 1010, "it was set");
-        assert_eq!(read(clock, 5110, 10, "a", 160), 1110, "it slept");
-        assert_eq!(
-            read(&mut open(), 9120, 0, "a", 170),
-            1120,
-            "it was set between runs"
-        );
-        assert_eq!(read(&mut open(), 9620, 0, "b", 20), 1620, "it was off");
+        assert_eq!(read(clock, 1000, 0, "a", 50), (1000, false));
+        assert_eq!(read(clock, 5010, 10, "a", 60), (1010, true), "it was set");
+        assert_eq!(read(clock, 5110, 10, "a", 160), (1110, true), "it slept");
+        let next_run = read(&mut open(), 9120, 0, "a", 170);
+        assert_eq!(next_run, (1120, true), "it was set between runs");
+        let next_boot = read(&mut open(), 9620, 0, "b", 20);
+        assert_eq!(next_boot, (1620, false), "it was off, or set");
     }
 }

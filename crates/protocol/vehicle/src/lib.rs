@@ -12,7 +12,7 @@
 //!
 //! ```no_run
 //! use std::{fs, time::Duration};
-//! use wrenfield_vehicle::{Client, ClientError, Credentials, DiskOutbox, PushError};
+//! use wrenfield_vehicle::{Client, Credentials, DiskOutbox, PushError};
 //!
 //! # fn read_position() -> Vec<u8> { Vec::new() }
 //! fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -28,7 +28,7 @@
 //!         }
 //!         // Handshakes, sends, retries and changes keys as it must.
 //!         match client.run_for(Duration::from_secs(5)) {
-//!             Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => eprintln!("{warning}"),
+//!             Err(warning) if warning.is_warning() => eprintln!("{warning}"),
 //!             ran => ran?,
 //!         }
 //!     }

@@ -60,7 +60,7 @@ pub trait Outbox {
     }
 
     /// Removes the holes at the front and counts them. The position stays, so later reports move up. It must
-    /// be durable before this returns.
+    /// be durable before this returns, unless there is [no room for that](Outbox::number_to_send).
     fn discard_holes(&mut self) -> Result<usize, Self::Error> {
         Ok(0)
     }
@@ -97,6 +97,9 @@ pub trait Outbox {
     /// Erases `count` reports from the front, which took the session to `position`. A power cut may
     /// undo this, if it undoes both halves: the next ack then releases them again.
     fn release(&mut self, count: usize, position: Position) -> Result<(), Self::Error>;
+
+    /// Says that the next release is of `count` [unchecked](crate::Acked::unchecked) reports, to be stored with it.
+    fn count_unchecked(&mut self, _count: usize) {}
 
     /// Where a [`Client`](crate::Client) may keep the clock by which it dates the reports.
     #[cfg(feature = "std")]

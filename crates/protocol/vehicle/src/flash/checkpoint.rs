@@ -17,8 +17,9 @@ const RESERVE: u32 = 3;
 pub const NO_DOUBT: u64 = u64::MAX;
 pub const POSITION_BYTES: usize = 8 + 16;
 /// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | renumberings 4 | has a position 1 | position | has a key 1 | key`,
-/// and then the clock, unless that is the default.
+/// and then `clock | unchecked 4`, but for those at the end that are all zeros.
 const BYTES: usize = 1 + 8 + 8 + 8 + 8 + 4 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
+const MAX_BYTES: usize = BYTES + Clock::BYTES + 4;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Checkpoint {
@@ -31,6 +32,7 @@ pub struct Checkpoint {
     pub doubtful_from: u64,
     pub lost_reports: u32,
     pub renumberings: u32,
+    pub unchecked_reports: u32,
     pub position: Option<Position>,
     pub handshake_key: Option<SignedHandshakeKey>,
     pub clock: Clock,
@@ -162,7 +164,7 @@ impl Checkpoints {
         };
         let is_free = |it: &u32| *it != latest.end.sector && !records.has_reports_from(front, *it);
         self.is_single()
-            && !(records.has_room(latest.end, BYTES + Clock::BYTES)
+            && !(records.has_room(latest.end, MAX_BYTES)
                 && records.tail(latest.end) == Tail::Erased)
             && (0..records.geometry.sectors).filter(is_free).count() <= free
             && latest.can_be_read(records)
@@ -337,10 +339,13 @@ impl Mirror {
 
 impl Checkpoint {
     fn len(&self) -> usize {
-        BYTES + Clock::BYTES * usize::from(self.clock != Clock::default())
+        match self.unchecked_reports {
+            0 => BYTES + Clock::BYTES * usize::from(self.clock != Clock::default()),
+            _ => MAX_BYTES,
+        }
     }
 
-    fn encode(&self) -> [u8; BYTES + Clock::BYTES] {
+    fn encode(&self) -> [u8; MAX_BYTES] {
         let (mut bytes, mut filled) = ([0; _], 0);
         let mut put = |field: &[u8]| {
             bytes[filled..][..field.len()].copy_from_slice(field);
@@ -361,7 +366,8 @@ impl Checkpoint {
         } else {
             reading::fill_with_pattern(&mut bytes[BYTES - SignedHandshakeKey::BYTES..], 0);
         }
-        bytes[BYTES..].copy_from_slice(&self.clock.to_bytes());
+        bytes[BYTES..][..Clock::BYTES].copy_from_slice(&self.clock.to_bytes());
+        bytes[BYTES + Clock::BYTES..].copy_from_slice(&self.unchecked_reports.to_le_bytes());
         bytes
     }
 
@@ -393,6 +399,7 @@ impl Checkpoint {
             position: position_in(&position).filter(|_| has_position == 1),
             handshake_key: (has_key == 1).then(|| SignedHandshakeKey::from_bytes(&key)),
             clock: take(bytes).map_or_else(Clock::default, |it| Clock::from_bytes(&it)),
+            unchecked_reports: take(bytes).map_or(0, u32::from_le_bytes),
         })
     }
 }

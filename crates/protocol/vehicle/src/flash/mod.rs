@@ -15,7 +15,7 @@
 //! | Worse damage | The reports that it touches. Each leaves a *hole*, so the others keep their places |
 //! | A write or an erasure that does not take | Nothing: the record goes in another sector |
 //!
-//! Nothing is ever written twice between erasures, so it suits flash with ECC too.
+//! A chip that reads truly is never written twice between erasures, so it suits flash with ECC too.
 
 mod checkpoint;
 pub(crate) mod checksum;
@@ -23,6 +23,7 @@ pub(crate) mod reading;
 mod record;
 mod scan;
 mod stakes;
+pub(crate) mod survey;
 
 use core::cell::Cell;
 
@@ -35,6 +36,10 @@ use scan::Scan;
 use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
 use crate::{Clock, Outbox, PushError, Reading};
+
+/// A sector that erases but takes no write may be sound, in a chip that is short of power. To go on with no checkpoint
+/// risks repeats, so it is taken for dead only after so many tries.
+const REFUSALS_OF_A_SPELL: u8 = 64;
 
 /// A range of flash that the outbox has to itself, addressed from 0.
 pub trait Flash {
@@ -101,7 +106,9 @@ pub enum FlashError {
     #[error("the flash did not keep what was written to it; it may be worn out")]
     NotWritten,
     /// It misreads, so what it holds is unknown, and nothing was done.
-    #[error("the flash reads differently from one moment to the next, or not at all; try again")]
+    #[error(
+        "the flash reads differently from one moment to the next, or not at all; try again, or erase it if it is new"
+    )]
     Unsteady,
     /// It holds another vehicle's reports.
     #[error("it belongs to session {0}; use that vehicle's credentials, or erase it")]
@@ -123,8 +130,7 @@ pub struct Damage {
     pub failed_writes: u32,
     /// How often it has been [renumbered](crate::Renumbered), in its whole life. A power cut may take the event.
     pub renumberings: u32,
-    /// Since it was opened: reports that were erased on the group's count alone, since one of them was destroyed.
-    /// They are saved, unless another device has used these credentials.
+    /// The [unchecked](crate::Acked::unchecked) reports in its whole life.
     pub unchecked_reports: u32,
 }
 
@@ -143,11 +149,10 @@ pub struct FlashOutbox<F> {
     is_head_erased: bool,
     /// Nothing has been pushed since it was opened, so `back` is still what the scan made of the flash.
     is_back_a_guess: bool,
-    /// There was no room to store the position in `state`.
-    is_position_unsaved: bool,
-    /// The serial of the last report that was proven lost.
-    last_hole: u64,
-    unchecked_reports: u32,
+    /// `state` has what only a checkpoint can store, so each release tries to write one.
+    is_unsaved: bool,
+    /// How often in a row there has been no room for one.
+    refusals: u8,
     /// The ring has no report that is held before this.
     front_hint: Place,
     /// Where the last report to be read was, since the next is usually just after it.
@@ -156,7 +161,7 @@ pub struct FlashOutbox<F> {
 
 impl<F: Flash> FlashOutbox<F> {
     /// Flash that is blank, or holds junk, is an empty outbox once it has proved that it is not misreading.
-    /// Any other is written to only if a fault has left it no safe checkpoint.
+    /// All zeros cannot prove that, and must be erased first. Any other is written to only if a fault has left it no safe checkpoint.
     pub fn open(flash: F, owner: &VehicleCertificate) -> Result<Self, FlashError> {
         if flash.geometry().usable_bytes().is_none() || flash.geometry().sectors < 4 {
             return Err(FlashError::Geometry);
@@ -166,8 +171,14 @@ impl<F: Flash> FlashOutbox<F> {
         let mut scan = look(&records)?;
         // It looks twice, with a proof between that the chip answers, so no one spell of misreads spoils both looks.
         if scan.checkpoints.durable_front.is_none() && records.flash.can_misread() {
-            if !records.shows_flawless_reports() {
-                records.prove_that_it_answers(&scan)?;
+            // Text reads flawlessly through a top bit that is stuck low.
+            if !(records.shows_flawless_reports() && survey::takes_every_line_high(&records.flash))
+            {
+                records.prove_that_it_reads()?;
+                scan = look(&records)?;
+                if scan.checkpoints.durable_front.is_none() {
+                    records.prove_that_it_answers(&scan)?;
+                }
             }
             scan = look(&records)?;
         }
@@ -180,9 +191,8 @@ impl<F: Flash> FlashOutbox<F> {
             head: scan.head,
             is_head_erased: scan.is_head_erased,
             is_back_a_guess: true,
-            is_position_unsaved: false,
-            last_hole: u64::MAX,
-            unchecked_reports: 0,
+            is_unsaved: false,
+            refusals: 0,
             front_hint: scan.front_hint,
             cursor: Cell::new((scan.state.front, scan.front_hint)),
         };
@@ -201,7 +211,7 @@ impl<F: Flash> FlashOutbox<F> {
             corrected_reads: self.records.corrected_reads.get(),
             failed_writes: self.records.failed_writes,
             renumberings: self.state.renumberings,
-            unchecked_reports: self.unchecked_reports,
+            unchecked_reports: self.state.unchecked_reports,
         }
     }
 
@@ -339,12 +349,26 @@ impl<F: Flash> FlashOutbox<F> {
         let (in_use, ring) = (self.kept_from_mirrors(&state), self.in_use());
         self.checkpoints
             .save(&state, in_use, ring, &mut self.records)
-            .map(|()| (self.state, self.is_position_unsaved) = (state, false))
+            .map(|()| (self.state, self.is_unsaved, self.refusals) = (state, false, 0))
     }
 
     /// For a checkpoint without which no report can leave. The second try outlasts a spell of misreads that ended during the first.
     fn save_to_deliver(&mut self, state: Checkpoint) -> Result<(), FlashError> {
         self.save(state).or_else(|_| self.save(state))
+    }
+
+    /// The same, but if there is no room it is kept in RAM. Only an ack can make room, since the last checkpoint is never erased.
+    #[inline(never)] // Firmware has room for one copy, and not for one for each caller.
+    fn save_or_keep(&mut self, state: Checkpoint) -> Result<(), FlashError> {
+        let saved = self.save_to_deliver(state);
+        if saved.is_err() && self.checkpoints.are_cramped(&self.records) {
+            self.refusals = self.refusals.saturating_add(1);
+            if self.refusals > REFUSALS_OF_A_SPELL || !self.records.has_an_erased_sector() {
+                (self.state, self.is_unsaved) = (state, true);
+                return Ok(());
+            }
+        }
+        saved
     }
 
     fn numbered_from(&self, position: Position) -> Checkpoint {
@@ -450,11 +474,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         if !self.checkpoints.can_be_read(&self.records) {
             self.save(self.state).map_err(|_| FlashError::Unsteady)?;
         }
-        let found = self.with_report(index, read);
-        if found.is_none() {
-            self.last_hole = self.state.front + index as u64;
-        }
-        Ok(found.into())
+        Ok(self.with_report(index, read).into())
     }
 
     /// It takes one pass, since to ask for each report would search the whole flash for each hole.
@@ -477,10 +497,10 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn discard_holes(&mut self) -> Result<usize, FlashError> {
-        // A chip that has stopped answering shows nothing but holes. So it looks twice, with a write between
-        // that reads back, and no one spell of misreads can spoil both looks.
+        // A chip that has stopped answering shows nothing but holes. So it looks twice, with a checkpoint
+        // read between, and no one spell of misreads can spoil both looks.
         let at_first = self.first_readable();
-        self.save_to_deliver(Checkpoint {
+        self.save_or_keep(Checkpoint {
             doubtful_from: NO_DOUBT,
             ..self.state
         })?;
@@ -488,7 +508,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         let count = front - self.state.front;
         if count > 0 {
             let lost_reports = self.state.lost_reports.saturating_add(count as u32);
-            self.save_to_deliver(Checkpoint {
+            self.save_or_keep(Checkpoint {
                 front,
                 lost_reports,
                 ..self.state
@@ -525,22 +545,18 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn number_to_send(&mut self, position: Position) -> Result<(), FlashError> {
-        let saved = self.number_from(position);
-        if saved.is_err() && self.checkpoints.are_cramped(&self.records) {
-            // Only an ack can free a sector, since the last checkpoint is never erased.
-            (self.state, self.is_position_unsaved) = (self.numbered_from(position), true);
-            return Ok(());
-        }
-        saved
+        self.save_or_keep(self.numbered_from(position))
+    }
+
+    fn count_unchecked(&mut self, count: usize) {
+        self.state.unchecked_reports = self.state.unchecked_reports.saturating_add(count as u32);
+        self.is_unsaved = true;
     }
 
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
-        if (self.state.front..self.state.front + count as u64).contains(&self.last_hole) {
-            self.unchecked_reports = self.unchecked_reports.saturating_add(count as u32);
-        }
         self.state.front += count as u64;
         self.state.position = Some(position);
-        if self.state.doubtful_from != NO_DOUBT || self.is_position_unsaved {
+        if self.state.doubtful_from != NO_DOUBT || self.is_unsaved {
             // If this fails, it is tried again before any of those reports is sent.
             let _ = self.save(Checkpoint {
                 doubtful_from: NO_DOUBT,

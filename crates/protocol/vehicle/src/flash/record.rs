@@ -212,6 +212,11 @@ impl<F: Flash> Records<F> {
         }
     }
 
+    pub fn has_an_erased_sector(&self) -> bool {
+        (0..self.geometry.sectors)
+            .any(|sector| self.programmed_bits_from(Place { sector, offset: 0 }) == 0)
+    }
+
     pub fn has_room(&self, place: Place, body_bytes: usize) -> bool {
         self.end(place, body_bytes).offset <= self.geometry.sector_bytes
     }

@@ -37,6 +37,7 @@ impl Scan {
             doubtful_from: NO_DOUBT,
             lost_reports: 0,
             renumberings: 0,
+            unchecked_reports: 0,
             position: None,
             handshake_key: None,
             clock: Default::default(),

@@ -1,5 +1,5 @@
-//! Flash that shows no checkpoint may be new, or may be misreading. Only a write can tell, and a chip that misreads may
-//! still erase. So the write goes to a *stake*: a sector that the ring of reports never uses.
+//! Flash that shows no checkpoint must pass a [survey](super::survey), and then read back a whole sector. In case it
+//! begins to misread between the two, that sector is a *stake*: one that the ring of reports never uses.
 //!
 //! The first sector is one. It is also the *spare*, which a checkpoint takes only if it has nowhere else to go. Four
 //! sectors have none to spare, so there it is lent to a checkpoint whenever the reports need two.
@@ -10,6 +10,7 @@ use super::{
     reading,
     record::{Kind, Records},
     scan::Scan,
+    survey,
 };
 
 /// With so many sectors the middle one is a second stake, for when the first is dead.
@@ -33,6 +34,13 @@ impl<F: Flash> Records<F> {
     fn stakes(&self) -> [Option<u32>; 2] {
         let has_two = self.geometry.sectors >= SECTORS_FOR_TWO && self.flash.can_misread();
         [Some(0), has_two.then_some(self.geometry.sectors / 2)]
+    }
+
+    /// Fails unless the chip's reads follow its cells. It erases nothing.
+    pub fn prove_that_it_reads(&mut self) -> Result<(), FlashError> {
+        let mut stakes = self.stakes().into_iter().flatten();
+        let reads = |it| survey::reads_its_cells(&mut self.flash, it * self.geometry.sector_bytes);
+        stakes.any(reads).then_some(()).ok_or(FlashError::Unsteady)
     }
 
     /// Fails unless the chip reads back what is written to it. `scan` found no checkpoint.

@@ -3,7 +3,10 @@
 use core::cmp::Reverse;
 
 use super::{InboxRecord, record::Stage};
-use crate::{Flash, FlashError, flash::reading};
+use crate::{
+    Flash, FlashError,
+    flash::{reading, survey},
+};
 
 /// Keeps one [`InboxRecord`].
 pub trait InboxStore {
@@ -80,12 +83,15 @@ impl<F: Flash> FlashStore<F> {
         })
     }
 
-    /// Flash that seemed blank may only be misreading. So it stakes an exposed slot, and looks again once that has answered.
+    /// Flash that seemed blank may only be misreading. So it must pass a survey. Then it stakes an exposed slot, and looks
+    /// again once that has answered.
     #[inline(never)] // Its buffer must not be on the stack of a caller that checks a signature.
     fn save_the_first(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
         let scratch = &mut InboxRecord([0; _]);
         for slot in 0..self.slots {
-            if !self.is_exposed(slot) {
+            if !self.is_exposed(slot)
+                || !survey::reads_its_cells(&mut self.flash, slot * self.slot_bytes)
+            {
                 continue;
             } else if self.latest(scratch)?.is_some() {
                 return Err(FlashError::Unsteady);

@@ -4,7 +4,7 @@
 //! read, or that are proven lost. While storage does not answer there is no account, and the ack is as if it were lost.
 //!
 //! No hash can be taken across a hole. An opening position beyond one is believed by its count, which is wrong only if
-//! the storage was also cloned. To doubt it would save every report twice.
+//! the storage was also cloned. To doubt it would save every report twice, so those reports are told of as *unchecked*.
 
 use core::time::Duration;
 
@@ -32,6 +32,15 @@ pub(super) enum Account {
     Foreign,
 }
 
+/// What an [`Account`] of the ordinary reports rests on.
+pub(super) enum Grounds<E> {
+    Hash,
+    /// A report is proven lost, so no hash can be taken.
+    Count,
+    /// Their chip is silent, and patience is spent. None may be erased.
+    Unknown(E),
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Patience {
     Whole,
@@ -41,7 +50,11 @@ pub(super) enum Patience {
 }
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
-    pub(super) fn account_for(&mut self, end: Position) -> Result<Account, O::Error> {
+    pub(super) fn account_for(
+        &mut self,
+        end: Position,
+    ) -> Result<(Account, Grounds<O::Error>), O::Error> {
+        let mut grounds = Grounds::Count;
         let (front, is_opening) = (self.held().start, self.stage == Stage::Opening);
         let urgent = self.urgent.as_ref();
         let waiting = urgent.map_or(Waiting::UNSENT, |it| it.waiting());
@@ -56,12 +69,15 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let may_count_to = |next| is_opening && next <= countable_end;
 
         if may_be_last && is_told {
-            return Ok(Account::EndsWithUrgent);
+            return Ok((Account::EndsWithUrgent, Grounds::Hash));
         }
         let own = match (front..=self.sent_end).contains(&end.next) {
-            true => Some(self.examine_up_to(end.next)?),
+            true => Some(self.examine_up_to(end.next, &mut grounds)?),
             false => None,
         };
+        if own == Some(Found(end)) {
+            grounds = Grounds::Hash;
+        }
         let if_ordinary = match own {
             Some(Found(own)) if own == end => Account::Ordinary,
             Some(Lost) if may_count_to(end.next) => Account::Ordinary,
@@ -69,26 +85,45 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         };
         // Where both kinds have the same bytes, the note says which was sent there.
         if !may_be_last || own == Some(Found(end)) && (has_vanished || !has_place) {
-            return Ok(if_ordinary);
+            return Ok((if_ordinary, grounds));
         } else if has_vanished {
-            return Ok(Account::EndsWithLostUrgent);
+            return Ok((Account::EndsWithLostUrgent, Grounds::Hash));
         }
-        if let Found(before) = self.examine_up_to(end.next - 1)?
-            && let Found(with_urgent) = self.examine_urgent(before)?
-        {
-            return Ok(match with_urgent == end {
-                true => Account::EndsWithUrgent,
-                false => if_ordinary,
-            });
+        let is_last = waiting.is_last_at(end);
+        if let Found(before) = self.examine_up_to(end.next - 1, &mut grounds)? {
+            match self.examine_urgent(before) {
+                Ok(Found(it)) if it == end => return Ok((Account::EndsWithUrgent, Grounds::Hash)),
+                Err(unknown) if !self.is_out_of_patience() || is_last == Some(true) => {
+                    return Err(unknown);
+                }
+                Ok(Found(_)) | Err(_) => return Ok((if_ordinary, grounds)),
+                Ok(Lost) => {}
+            }
         }
-        Ok(match (waiting.is_last_at(end), if_ordinary) {
+        let account = match (is_last, if_ordinary) {
             _ if !may_count_to(end.next - 1) => Account::Foreign,
+            (Some(true), _) if has_place => return Ok((Account::EndsWithUrgent, Grounds::Hash)),
             (Some(true), _) => Account::EndsWithUrgent,
             (Some(false), Account::Ordinary) => Account::Ordinary,
             // It goes first of all if its place cannot be stored.
             (_, Account::Foreign) if end.next == front + 1 => Account::EndsWithLostUrgent,
             _ => Account::EndsWithEither,
-        })
+        };
+        Ok((account, grounds))
+    }
+
+    /// Erases `count` ordinary reports, and tells of them unless a hash has shown that they are saved.
+    pub(super) fn erase(
+        &mut self,
+        count: usize,
+        position: Position,
+        is_checked: bool,
+    ) -> Result<(), O::Error> {
+        if !is_checked && count > 0 {
+            self.outbox.count_unchecked(count);
+            self.unchecked = self.unchecked.saturating_add(count as u32);
+        }
+        self.outbox.release(count, position)
     }
 
     /// Call it when an ack's position has been dealt with, or storage has failed at that.
@@ -104,13 +139,21 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// Where the ordinary reports before `next` take the session.
-    fn examine_up_to(&mut self, next: u64) -> Result<Reading<Position>, O::Error> {
+    fn examine_up_to(
+        &mut self,
+        next: u64,
+        grounds: &mut Grounds<O::Error>,
+    ) -> Result<Reading<Position>, O::Error> {
         let (front, mut at) = (self.held().start, self.last_known_up_to(next));
         while at.next < next {
-            let read = (self.outbox).examine((at.next - front) as usize, |it| at.after(it));
-            match self.patiently(read)? {
-                Found(after) => at = after,
-                Lost => return Ok(Lost),
+            match (self.outbox).examine((at.next - front) as usize, |it| at.after(it)) {
+                Ok(Found(after)) => at = after,
+                Ok(Lost) => return Ok(Lost),
+                Err(unknown) if self.is_out_of_patience() => {
+                    *grounds = Grounds::Unknown(unknown);
+                    return Ok(Lost);
+                }
+                Err(unknown) => return Err(unknown),
             }
         }
         Ok(Found(at))
@@ -119,18 +162,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     fn examine_urgent(&mut self, before: Position) -> Result<Reading<Position>, O::Error> {
         let has_urgent = self.has_urgent();
         let urgent = self.urgent_mut().filter(|_| has_urgent);
-        let read = urgent.map_or(Ok(Lost), |it| it.outbox.examine(0, |it| before.after(it)));
-        self.patiently(read)
+        urgent.map_or(Ok(Lost), |it| it.outbox.examine(0, |it| before.after(it)))
     }
 
-    fn patiently<T>(&self, read: Result<Reading<T>, O::Error>) -> Result<Reading<T>, O::Error> {
-        match read {
-            Err(_) if self.is_out_of_patience() => Ok(Lost),
-            read => read,
-        }
-    }
-
-    pub(super) fn is_out_of_patience(&self) -> bool {
+    fn is_out_of_patience(&self) -> bool {
         self.has_urgent() && (self.urgent.as_ref()).is_some_and(|it| it.patience == Patience::Spent)
     }
 }

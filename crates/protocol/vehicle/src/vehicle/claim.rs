@@ -109,7 +109,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 self.set_has_claim(false);
                 return self.outbox.release(0, claim.from);
             }
-            self.outbox.release(count, front)?;
+            self.erase(count, front, at == claim.to)?;
             self.sent_end = self.sent_end.saturating_sub(count as u64).max(front.next);
             self.recount_overtaken();
         }

@@ -23,11 +23,11 @@ pub(super) struct Times {
     /// What the clock said when `now` was zero. To round that would cost each report that outlives a boot up to a second.
     at_boot_ms: u64,
     has_met_the_outbox: bool,
-    /// It has been told a date in this boot, and one that is not behind its last report.
-    was_told: bool,
+    /// It has been told a date in this boot that is not behind its last report.
     has_date: bool,
     /// What the date was when `now` was zero, if that was told before it had met the outbox.
     told_ms: Option<u64>,
+    is_told_steady: bool,
     clock: Clock,
     /// The latest time that a report has, from this boot or another.
     last_stamp: u32,
@@ -54,11 +54,10 @@ impl Times {
         seconds(self.at_boot_ms.max(told_ms), now)
     }
 
-    /// Takes a date, as it was when `now` was zero. Only a boot's first can say how long the vehicle was off.
-    fn follow(&mut self, date_ms: u64, is_steady: bool) {
+    /// Takes a date, as it was when `now` was zero. Nothing but the caller knows whether a jump is time that `has_passed`.
+    fn follow(&mut self, date_ms: u64, has_passed: bool) {
         let at_boot_ms = date_ms.saturating_sub(self.clock.lead_ms);
         let jump_ms = at_boot_ms.saturating_sub(self.at_boot_ms);
-        let has_passed = !core::mem::replace(&mut self.was_told, true) || is_steady;
         let passed_ms = jump_ms * u64::from(has_passed);
         if !self.has_date && at_boot_ms.saturating_add(ROUNDING_MS) >= self.at_boot_ms {
             self.clock.on_date(self.last_stamp, passed_ms);
@@ -103,14 +102,14 @@ impl Times {
 }
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
-    /// Says what a clock that runs while the vehicle is off says at `now`. It need not be right. Without it, time while off
-    /// is not counted, so reports from before then are dated later than they were made. Call it early in each boot.
-    /// A jump between two calls is taken for a setting of that clock, and ages no report.
+    /// Says what a clock says at `now`, if it may have been set since the last date, in this boot or an earlier one.
+    /// Its jump then ages no report, so those from before a spell off are dated late by that spell.
     pub fn set_date(&mut self, date: Duration, now: Duration) {
         self.take_date(date, now, false);
     }
 
-    /// The same, by a clock that is never set. A jump is then a sleep through which `now` stood still, and it counts.
+    /// The same, if the clock has not been set since the last date. It need not be right. Its jump is then time spent off,
+    /// or a sleep through which `now` stood still, and it counts. Call it early in each boot.
     pub fn set_steady_date(&mut self, date: Duration, now: Duration) {
         self.take_date(date, now, true);
     }
@@ -119,7 +118,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let date_ms = date.saturating_sub(now).as_millis() as u64;
         // The urgent outbox may be yet to come.
         if !self.times.has_met_the_outbox && self.times.told_ms.is_none() {
-            self.times.told_ms = Some(date_ms);
+            (self.times.told_ms, self.times.is_told_steady) = (Some(date_ms), is_steady);
             return;
         }
         self.date(now);
@@ -127,8 +126,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     fn follow_date(&mut self, date_ms: u64, is_steady: bool) {
-        self.times.follow(date_ms, is_steady);
-        if self.pending() > 0 {
+        // With no report to age, its clock may as well be the date, which spares a checkpoint.
+        let has_reports = self.pending() > 0;
+        self.times.follow(date_ms, is_steady || !has_reports);
+        if has_reports {
             self.store_clock();
         }
     }
@@ -136,6 +137,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// If that fails, it is tried again at the next push or date.
     fn store_clock(&mut self) -> bool {
         self.outbox.clock() == self.times.clock || self.outbox.save_clock(self.times.clock).is_ok()
+    }
+
+    /// Has the first date, if that has yet to be followed, taken as a steady one.
+    #[cfg(feature = "std")]
+    pub(crate) fn trust_first_date(&mut self) {
+        self.times.is_told_steady = true;
     }
 
     #[cfg(feature = "std")]
@@ -151,7 +158,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             }
             self.recall_times(now);
             if let Some(date_ms) = self.times.told_ms.take() {
-                self.follow_date(date_ms, false);
+                self.follow_date(date_ms, self.times.is_told_steady);
             }
         }
         self.times.at(now)

@@ -307,7 +307,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if let Some(end) = self.urgent_saved_at().filter(is_passed) {
             let unsent = self.held().end - self.sent_end;
             let released = match end.next - 1 <= self.sent_end {
-                true => self.release_with_urgent(end, true),
+                true => self.release_with_urgent(end, true, true),
                 false => Ok(()),
             };
             self.sent_end = self.held().end - unsent;
@@ -457,6 +457,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         &mut self,
         end: Position,
         is_saved: bool,
+        is_checked: bool,
     ) -> Result<(), O::Error> {
         let count = (end.next - 1 - self.held().start) as usize;
         // Each step is durable before the next, and a boot can tell how far they got.
@@ -470,7 +471,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {
             urgent.store(Note::Saved(end))?;
         }
-        self.outbox.release(count, end)?;
+        self.erase(count, end, is_checked)?;
         self.sent_end = self.sent_end.max(end.next);
         // If this fails, only the urgent report would account for the position after a boot. It is kept until the next welcome.
         (self.outbox.number_from(end)).inspect_err(|_| self.close(Duration::ZERO))?;

@@ -212,21 +212,79 @@ fn after_a_boot_that_misreads(chip: &Chip) -> Contents {
     Contents::of(&shared.copy().boot().0)
 }
 
+/// Bugs 2045 and 3261. Earlier releases put reports in every sector.
 #[test]
-#[should_panic = "reports were erased"]
-fn known_issue_2045_nor_does_it_if_an_earlier_release_has_put_reports_in_a_stake() {
-    let mut chip = Chip::new(16, 8);
-    chip.is_trusted = true;
-    let (mut outbox, shared) = chip.boot();
-    while outbox.push(&report(outbox.len())).is_ok() {}
-    let mut chip = shared.copy();
-    chip.is_trusted = false;
-    let found = after_a_boot_that_misreads(&chip);
-    assert!(found == Contents::of(&outbox), "reports were erased");
+fn nor_does_it_change_a_sector_that_is_in_use_whatever_the_misread() {
+    let spells = [0, 0x5a, 0xff].map(|it| Misread::Spell(0..usize::MAX, it));
+    let lives = [4, 5, 16].map(|it| [(it, 1), (it, 12), (it, usize::MAX)]);
+    for (sectors, reports) in lives.concat() {
+        let mut chip = Chip::new(sectors, 8);
+        chip.wipe(0..chip.bytes.len(), 0xff);
+        chip.is_trusted = true;
+        let (mut outbox, shared) = chip.boot();
+        while outbox.len() < reports && outbox.push(&report(outbox.len())).is_ok() {}
+        let mut chip = shared.copy();
+        chip.is_trusted = false;
+        for misread in Misread::partial().chain(spells.clone()) {
+            let shared = chip.powered();
+            shared.0.borrow_mut().misread = Some(misread.clone());
+            let case = format!("{sectors} {reports} {misread:?}");
+            if FlashOutbox::open(shared.clone(), &OWNER).is_err() {
+                let after = shared.copy().bytes;
+                let mut sectors = chip.bytes.chunks(2048).zip(after.chunks(2048));
+                let is_kept = sectors.all(|(was, is)| was == is || was == [0xff; 2048]);
+                assert!(is_kept, "it changed: {case}");
+            }
+            let found = Contents::of(&shared.copy().boot().0);
+            assert!(found == Contents::of(&outbox), "it lost some: {case}");
+        }
+    }
 }
 
 #[test]
-fn that_loss_is_made_known_though_they_were_the_newest() {
+fn reports_of_plain_text_are_found_though_both_checkpoints_are_erased() {
+    let (mut outbox, shared) = Chip::new(8, 8).boot();
+    (0..27).for_each(|it| outbox.push(&report(it)).unwrap());
+    let mut chip = shared.copy();
+    for at in (0..8 * 2048).step_by(2048) {
+        if chip.bytes[at] != 3 {
+            chip.wipe(at..at + 2048, 0xff);
+        }
+    }
+    let found = Contents::of(&chip.boot().0).reports;
+    assert_eq!(found, Contents::of(&outbox).reports);
+}
+
+#[test]
+fn flash_that_is_all_zeros_is_refused_until_it_is_erased() {
+    for write_bytes in [1, 8, 32] {
+        let mut chip = Chip::new(5, write_bytes);
+        chip.wipe(0..chip.bytes.len(), 0);
+        let refusal = FlashOutbox::open(chip.powered(), &OWNER).err();
+        assert_eq!(refusal, Some(FlashError::Unsteady));
+
+        chip.wipe(0..chip.bytes.len(), 0xff);
+        chip.boot().0.push(b"north").unwrap();
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_byte_of_a_new_chips_first_boot_does_not_have_it_refused() {
+    let mut blank = Chip::new(5, 1);
+    blank.wipe(0..blank.bytes.len(), 0xff);
+    for power in 1.. {
+        let shared = blank.powered();
+        shared.0.borrow_mut().power = power;
+        let _ = FlashOutbox::open(shared.clone(), &OWNER);
+        shared.copy().boot().0.push(b"north").unwrap();
+        if shared.copy().power > 1 {
+            break;
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_a_stake_to_two_spells_in_one_boot_is_made_known_though_it_had_the_newest() {
     let mut chip = Chip::new(16, 8);
     chip.is_trusted = true;
     let (mut outbox, shared) = chip.boot();
@@ -240,7 +298,7 @@ fn that_loss_is_made_known_though_they_were_the_newest() {
     assert_eq!(chip.boot().0.damage().lost_reports, 0, "the control");
 
     let shared = chip.powered();
-    shared.0.borrow_mut().misread = Some(Misread::Spell(0..usize::MAX, 0xff));
+    shared.0.borrow_mut().misread = Some(Misread::AroundSurveys);
     assert!(FlashOutbox::open(shared.clone(), &OWNER).is_err());
     let mut chip = shared.copy();
     for _ in 0..3 {
@@ -276,9 +334,9 @@ fn five_sectors_keep_their_checkpoint_through_a_power_cut_and_then_such_a_boot()
     cut_the_power_and_then_misread(5);
 }
 
+/// Bug 3153.
 #[test]
-#[should_panic = "it has forgotten"]
-fn known_issue_3153_so_do_four() {
+fn so_do_four() {
     cut_the_power_and_then_misread(4);
 }
 

@@ -42,6 +42,9 @@ pub enum Misread {
     Bit(usize),
     /// These reads, counted from the boot, give this for every byte.
     Spell(Range<usize>, u8),
+    /// Every read gives erased bytes, but for those of a survey, which are of pages and come before any erasure.
+    /// It is as if two spells had fallen on either side of that.
+    AroundSurveys,
     /// These bytes read as erased.
     Blank(Range<usize>),
     /// Each byte comes one place late, as after a wrong count of dummy cycles.
@@ -196,6 +199,9 @@ impl Flash for Shared {
             }
             Some(Misread::Spell(reads, byte)) if reads.contains(&chip.reads) => bytes.fill(*byte),
             Some(Misread::Blank(blank)) if blank.contains(&range.start) => bytes.fill(0xff),
+            Some(Misread::AroundSurveys) if ![1, 255, 256].contains(&bytes.len()) => {
+                bytes.fill(0xff)
+            }
             Some(Misread::Late) => bytes.rotate_right(1),
             Some(Misread::Lines {
                 width,
@@ -227,10 +233,14 @@ impl Flash for Shared {
         if chip.refuses_writes {
             return;
         }
+        // A sector that reads as erased may be probed, though that is a misread or a torn erasure.
+        let is_probe = (chip.misread.is_some() || chip.bytes.iter().all(|it| *it == 0xff))
+            && address.is_multiple_of(2048)
+            && bytes.iter().filter(|it| **it != 0xff).count() == 1;
         for (at, byte) in (address..).zip(bytes) {
             let mask = chip.draw_power();
             assert!(
-                mask == 0 || !chip.is_written[at],
+                mask == 0 || is_probe || !chip.is_written[at],
                 "byte {at} was written twice"
             );
             chip.bytes[at] &= byte | !(mask & chip.movable_bits(at));
@@ -241,6 +251,9 @@ impl Flash for Shared {
     /// From the end, which is the worse order: the old records at the start stay readable the longest.
     fn erase(&mut self, address: u32) {
         let chip = &mut *self.0.borrow_mut();
+        if let Some(it @ Misread::AroundSurveys) = &mut chip.misread {
+            *it = Misread::Spell(0..usize::MAX, 0xff);
+        }
         for at in (address as usize..address as usize + 2048).rev() {
             let mask = chip.draw_power();
             chip.bytes[at] |= mask & chip.movable_bits(at);

@@ -33,6 +33,8 @@ enum Fault {
     StuckBit,
     DecayedReports,
     DamagedCheckpoints,
+    /// Each chip has only four sectors.
+    NoSpare,
 }
 
 struct Life {
@@ -64,13 +66,12 @@ impl Life {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut group = Group::new(1, Duration::from_secs(3600));
         let credentials = group.enroll();
-        // Four have no spare, so a power cut can leave their only checkpoint where a boot that misreads erases it.
-        let least = 4 + u32::from(
-            [Fault::PowerCuts, Fault::Sleeps]
-                .iter()
-                .all(|it| faults.contains(it)),
-        );
-        let sectors = rng.random_range(least..9);
+        let has_spare = [Fault::PowerCuts, Fault::Sleeps].map(|it| faults.contains(&it));
+        let least = 4 + u32::from(has_spare == [true; 2]);
+        let (least, sectors) = match faults.contains(&Fault::NoSpare) {
+            true => (4, 4),
+            false => (least, rng.random_range(least..9)),
+        };
         let (outbox, chip) = Chip::new(sectors, *[1, 8, 32].choose(&mut rng).unwrap()).boot();
         let (mut vehicle, mut chips) = (Vehicle::new(credentials.clone(), outbox), vec![chip]);
         if has_urgent {
@@ -328,10 +329,13 @@ impl Life {
     }
 }
 
-/// Half of the lives have urgent reports.
+/// Half of the lives have urgent reports. `WRENFIELD_FLASH_SEEDS=FIRST..END` runs others, or more.
 fn assert_delivers_after(faults: &[Fault]) {
-    let broken = Vec::from_iter((0..2000).filter_map(|seed| {
-        let mut life = Life::new(seed, faults, seed >= 1000);
+    let seeds = std::env::var("WRENFIELD_FLASH_SEEDS").unwrap_or("0..2000".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let broken = Vec::from_iter(seeds.filter_map(|seed: u64| {
+        let mut life = Life::new(seed, faults, seed % 2000 >= 1000);
         (0..40).for_each(|_| life.round());
         Some((seed, life.broken_promise()?))
     }));
@@ -402,4 +406,11 @@ fn a_tracker_delivers_after_sleeping_chips_and_refused_writes() {
 fn a_tracker_delivers_after_power_cuts_sleeping_chips_refused_writes_and_delayed_packets() {
     use Fault::*;
     assert_delivers_after(&[PowerCuts, Sleeps, RefusedWrites, Delays]);
+}
+
+/// Bug 3153.
+#[test]
+fn so_does_one_whose_chips_have_only_four_sectors() {
+    use Fault::*;
+    assert_delivers_after(&[PowerCuts, Sleeps, RefusedWrites, Delays, NoSpare]);
 }

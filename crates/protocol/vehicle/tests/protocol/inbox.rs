@@ -337,19 +337,31 @@ fn a_finished_command_that_has_no_second_copy_outlasts_a_spell() {
     }
 }
 
-/// Release 0.2.0 kept one copy of a finished record, which could be in the first slot.
+/// Bug 3152. Release 0.2.0 kept one copy of a finished record, which could be in the first slot.
 #[test]
-#[should_panic = "handed over again"]
-fn known_issue_3152_so_does_one_that_an_earlier_release_finished() {
+fn so_does_one_that_an_earlier_release_finished_whatever_the_misread() {
     let (mut bench, envelope) = after_a_command(6, false);
     let mut chip = bench.chip.copy();
     // The open record is in the first slot, and the finished one in the other two.
     chip.bytes.rotate_right(4096);
     chip.bytes[2 * 4096..].fill(0xff);
-    bench.chip = chip.powered();
+    let spells = [0, 0x5a, 0xff].map(|it| Misread::Spell(0..usize::MAX, it));
+    let pages = (0..8).map(high_in_every_page);
+    for misread in spells.into_iter().chain(pages).chain(Misread::partial()) {
+        bench.chip = chip.powered();
+        bench.chip.0.borrow_mut().misread = Some(misread.clone());
+        let store = FlashStore::new(bench.chip.clone()).unwrap();
+        if let Ok(inbox) = Inbox::open(store, bench.vehicle.session()) {
+            bench.inbox = inbox;
+            bench.offer(&envelope);
+        }
+        bench.chip.0.borrow_mut().misread = None;
+        bench.reboot();
 
-    after_a_reset_in_a_spell(&mut bench, &envelope, 0xff);
-    assert!(bench.inbox.command().is_none(), "handed over again");
+        let command = bench.inbox.command();
+        assert!(command.is_none(), "handed over again after {misread:?}");
+        assert_eq!(bench.offer(&envelope), Some(Handled::Done), "{misread:?}");
+    }
 }
 
 /// Bug 1710.

@@ -97,12 +97,12 @@ fn time_while_off_counts_if_a_clock_runs_through_it_and_otherwise_reports_are_da
     for has_clock in [true, false] {
         let mut world = World::connected(1, HOUR);
         world.link = Link::DOWN;
-        world.vehicle.set_date(secs(7_000_000), secs(0));
+        world.vehicle.set_steady_date(secs(7_000_000), secs(0));
         push_every_5_s(&mut world, 50);
         world.run_for(10 * HOUR);
         world.reboot();
         if has_clock {
-            world.vehicle.set_date(secs(7_000_000), secs(0));
+            world.vehicle.set_steady_date(secs(7_000_000), secs(0));
         }
         push_every_5_s(&mut world, 50);
         return_to_coverage(&mut world);
@@ -217,7 +217,7 @@ fn a_date_that_comes_late_in_a_boot_does_not_age_the_reports_before_it() {
     for date in [10 * HOUR, 500_000 * HOUR] {
         let mut world = out_of_coverage();
         push_every_5_s(&mut world, 10);
-        world.vehicle.set_date(date, secs(0));
+        world.vehicle.set_steady_date(date, secs(0));
         push_every_5_s(&mut world, 10);
         return_to_coverage(&mut world);
         assert!(errors(&world).iter().all(|it| (0.0..2.1).contains(it)));
@@ -351,13 +351,15 @@ fn the_newest_of_one_second_is_found_after_a_reboot() {
 fn a_report_is_dated_as_well_after_a_reboot_at_any_part_of_a_second() {
     for (before, after) in (0..100).map(|it| (ms(it / 10 * 110), ms(it % 10 * 110))) {
         let mut world = out_of_coverage();
-        world.vehicle.set_date(HOUR + before, secs(0));
+        world.vehicle.set_steady_date(HOUR + before, secs(0));
         world.push_dated(100);
         world.run_for(secs(30) + after);
         world.reboot();
         // The clock of the new boot is behind the old one by this much.
         let missed = secs(1) + after - before;
-        world.vehicle.set_date(HOUR + before + missed, secs(0));
+        world
+            .vehicle
+            .set_steady_date(HOUR + before + missed, secs(0));
         return_to_coverage(&mut world);
         let error = errors(&world)[0] + missed.as_secs_f64();
         assert!((0.0..2.1).contains(&error), "{before:?} {after:?}: {error}");
@@ -388,13 +390,13 @@ fn a_report_that_is_pushed_late_is_not_taken_for_the_newest_after_a_reboot() {
 #[test]
 fn a_clock_that_goes_back_at_a_boot_makes_no_old_urgent_report_the_newest() {
     let mut world = out_of_coverage();
-    world.vehicle.set_date(HOUR + secs(10), secs(0));
+    world.vehicle.set_steady_date(HOUR + secs(10), secs(0));
     world.push_urgent(b"here");
     return_to_coverage(&mut world);
     world.link = Link::DOWN;
     for reports in [1, 0] {
         world.reboot();
-        world.vehicle.set_date(HOUR, secs(0));
+        world.vehicle.set_steady_date(HOUR, secs(0));
         push_every_5_s(&mut world, reports);
         world.run_for(secs(12));
     }
@@ -572,7 +574,7 @@ fn a_renumbering_makes_up_no_count_for_an_urgent_report_that_the_last_release_sa
     world.vehicle.set_urgent_outbox(urgent).unwrap();
     let reboot = |world: &mut World| {
         world.reboot();
-        world.vehicle.set_date(HOUR, secs(0));
+        world.vehicle.set_steady_date(HOUR, secs(0));
     };
     reboot(&mut world);
     world.link = Link::default();
@@ -608,7 +610,7 @@ fn a_report_from_before_its_boots_first_date_is_not_aged_by_the_next_boots() {
     for (mornings, gets_a_date) in (1..6).flat_map(|it| [(it, true), (it, false)]) {
         let mut world = out_of_coverage();
         let date = secs(1_800_000_000);
-        world.vehicle.set_date(date, secs(0));
+        world.vehicle.set_steady_date(date, secs(0));
         push_every_5_s(&mut world, 2);
         for _ in 0..mornings {
             world.run_for(8 * HOUR);
@@ -616,12 +618,12 @@ fn a_report_from_before_its_boots_first_date_is_not_aged_by_the_next_boots() {
             world.run_for(secs(2));
             push_every_5_s(&mut world, 2);
             if gets_a_date {
-                world.vehicle.set_date(date, secs(0));
+                world.vehicle.set_steady_date(date, secs(0));
                 push_every_5_s(&mut world, 2);
             }
         }
         world.reboot();
-        world.vehicle.set_date(date, secs(0));
+        world.vehicle.set_steady_date(date, secs(0));
         return_to_coverage(&mut world);
 
         let errors = errors(&world);
@@ -647,7 +649,7 @@ fn a_step_of_the_clock_between_two_dates_ages_no_report() {
         if reboots {
             world.run_for(HOUR);
             world.reboot();
-            world.vehicle.set_date(2 * HOUR, secs(0));
+            world.vehicle.set_steady_date(2 * HOUR, secs(0));
         }
         return_to_coverage(&mut world);
         assert!(errors(&world).iter().all(|it| (0.0..2.1).contains(it)));
@@ -659,16 +661,16 @@ fn a_step_of_the_clock_between_two_dates_ages_no_report() {
 fn nor_does_one_that_follows_a_date_behind_the_last_report() {
     for reboots in [false, true] {
         let mut world = out_of_coverage();
-        world.vehicle.set_date(HOUR, world.now);
+        world.vehicle.set_steady_date(HOUR, world.now);
         push_every_5_s(&mut world, 3);
         world.reboot();
-        world.vehicle.set_date(HOUR, world.now);
+        world.vehicle.set_steady_date(HOUR, world.now);
         push_every_5_s(&mut world, 1);
         world.vehicle.set_date(720 * HOUR, secs(0));
         push_every_5_s(&mut world, 1);
         if reboots {
             world.reboot();
-            world.vehicle.set_date(720 * HOUR, secs(0));
+            world.vehicle.set_steady_date(720 * HOUR, secs(0));
         }
         return_to_coverage(&mut world);
         let errors = errors(&world);
@@ -676,16 +678,28 @@ fn nor_does_one_that_follows_a_date_behind_the_last_report() {
     }
 }
 
+/// Bug 1001.
 #[test]
-#[should_panic = "too early"]
-fn known_issue_1001_nor_does_one_while_the_vehicle_is_off() {
-    let mut world = out_of_coverage();
-    world.vehicle.set_date(HOUR, secs(0));
-    push_every_5_s(&mut world, 1);
-    world.reboot();
-    world.vehicle.set_date(2 * HOUR, secs(0));
-    return_to_coverage(&mut world);
-    assert!(errors(&world)[0] >= 0.0, "too early");
+fn nor_does_one_while_the_vehicle_is_off() {
+    for reboots_again in [false, true] {
+        let mut world = out_of_coverage();
+        world.vehicle.set_date(HOUR, secs(0));
+        push_every_5_s(&mut world, 1);
+        world.reboot();
+        world.vehicle.set_date(2 * HOUR, secs(0));
+        push_every_5_s(&mut world, 1);
+        if reboots_again {
+            world.run_for(HOUR);
+            world.reboot();
+            world.vehicle.set_steady_date(2 * HOUR, secs(0));
+        }
+        return_to_coverage(&mut world);
+        let errors = errors(&world);
+        assert!(
+            errors.iter().all(|it| (0.0..7.1).contains(it)),
+            "{errors:?}"
+        );
+    }
 }
 
 #[test]
@@ -698,7 +712,7 @@ fn a_step_of_a_steady_clock_is_a_sleep_and_counts() {
     assert!((0.0..2.1).contains(&(errors(&world)[0] + 3600.0)));
 }
 
-/// The date is set only while the vehicle runs, and is told of. Some boots get it late, or never, or from a flat battery.
+/// The date is set at any time, even while the vehicle is off. Some boots get it late, or never, or from a flat battery.
 #[test]
 fn no_life_of_boots_and_settings_dates_a_report_before_it_was_made() {
     for seed in 0..200 {
@@ -712,8 +726,12 @@ fn no_life_of_boots_and_settings_dates_a_report_before_it_was_made() {
                     has_date = false;
                 }
                 1 => {
-                    date += secs(rng.random_range(0..1000)) * u32::from(has_date);
-                    world.vehicle.set_date(date + world.now, world.now);
+                    if has_date || rng.random() {
+                        date += secs(rng.random_range(0..1000));
+                        world.vehicle.set_date(date + world.now, world.now);
+                    } else {
+                        world.vehicle.set_steady_date(date + world.now, world.now);
+                    }
                     has_date = true;
                 }
                 2 if !has_date && world.vehicle.pending() > 0 => {

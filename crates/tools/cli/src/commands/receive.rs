@@ -126,7 +126,7 @@ impl Receive {
 
 fn pass_over_warnings(outcome: Result<(), ClientError>) -> Result<(), ClientError> {
     match outcome {
-        Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
+        Err(warning) if warning.is_warning() => {
             eprintln!("warning: {warning}");
             Ok(())
         }

@@ -133,6 +133,11 @@ pub struct Identity {
     /// The group's address. Each address of a name is tried in turn [default: its router's]
     #[arg(long, value_name = "HOST:PORT")]
     to: Option<String>,
+    /// This machine's clock is right when it boots, so reports that wait through a reboot are aged by the time that it was off
+    // It dates those reports exactly, not late. Off by default, since a clock that is set across a reboot would then date
+    // them too early. Turn it on where a battery or a time server keeps it right. See journal/time-off-is-vouched-for.md.
+    #[arg(long, env = "WRENFIELD_STEADY_CLOCK", value_parser = clap::builder::BoolishValueParser::new())]
+    steady_clock: bool,
 }
 
 impl Identity {
@@ -158,6 +163,9 @@ impl Identity {
         let folder = file.with_extension("outbox");
         let outbox = DiskOutbox::open(&folder, &credentials.certificate, OUTBOX_LINES)?;
         let mut client = Client::unaddressed(credentials, outbox)?;
+        if self.steady_clock {
+            client.trust_the_wall_clock();
+        }
         let (vehicle, urgent) = (client.vehicle_mut(), folder.join("urgent"));
         if has_urgent_reports || urgent.exists() {
             let outbox = DiskOutbox::open(urgent, vehicle.certificate(), URGENT_LINES)?;

@@ -279,12 +279,12 @@ impl Sender {
         }
     }
 
-    /// Says whether a report was saved. Neither a renumbering nor a lost report is a reason to stop.
+    /// Says whether a report was saved. A warning is no reason to stop.
     fn step(&mut self, wait: Duration) -> Result<bool, ClientError> {
         match self.client.step(wait) {
             Ok(event) => Ok(matches!(event, Some(Event::Acked(it)) if !it.released.is_empty())),
             Err(ClientError::Lost(1)) if self.ends_in_a_gap && self.held() == 0 => Ok(true),
-            Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
+            Err(warning) if warning.is_warning() => {
                 if let ClientError::Lost(count) = warning {
                     self.lost += count;
                 }
