@@ -6,7 +6,7 @@
 //!
 //! Both checksums cover the record's address. No record is needed in order to find another.
 
-use core::{cell::Cell, iter};
+use core::cell::Cell;
 
 use wire::MAX_REPORT_BYTES;
 
@@ -109,6 +109,37 @@ pub struct Records<F> {
     pub failed_writes: u32,
 }
 
+/// The finished records from `place` on, through so many more sectors of the ring.
+struct Walk<'r, F> {
+    records: &'r Records<F>,
+    place: Place,
+    more_sectors: u32,
+}
+
+impl<F: Flash> Iterator for Walk<'_, F> {
+    type Item = Record;
+
+    #[inline(never)] // Firmware has room for one copy, and not for one for each caller.
+    fn next(&mut self) -> Option<Record> {
+        let records = self.records;
+        loop {
+            let place = self.place;
+            if let Some(record) = records
+                .header_at(place)
+                .or_else(|| records.search_from(place))
+            {
+                self.place = record.end;
+                if records.was_finished(&record) {
+                    return Some(record);
+                }
+            } else {
+                self.more_sectors = self.more_sectors.checked_sub(1)?;
+                self.place = records.start_after(place.sector);
+            }
+        }
+    }
+}
+
 impl<F: Flash> Records<F> {
     pub fn new(flash: F) -> Self {
         Self {
@@ -125,7 +156,7 @@ impl<F: Flash> Records<F> {
     }
 
     pub fn in_sector(&self, sector: u32) -> impl Iterator<Item = Record> {
-        self.in_rest_of_sector(Place { sector, offset: 0 })
+        self.walk(Place { sector, offset: 0 }, 0)
     }
 
     pub fn has_reports_from(&self, serial: u64, sector: u32) -> bool {
@@ -163,32 +194,40 @@ impl<F: Flash> Records<F> {
         };
         let is_earlier = |it: &u32| *it != sector && so_far.contains(*it);
         // After power cuts the ring may have come from a sector that got no report, and has since been erased.
-        let earlier = (0..self.geometry.sectors).filter(is_earlier);
+        let mut earlier = (0..self.geometry.sectors).filter(is_earlier);
         came_from.as_ref().is_some_and(is_earlier)
-            || earlier.flat_map(|it| self.in_sector(it)).any(|it| {
-                it.kind == Kind::Report
-                    && it.serial + 1 == start.serial
-                    && self.body(&it, buffer).is_some()
+            || earlier.any(|sector| {
+                self.in_sector(sector).any(|it| {
+                    it.kind == Kind::Report
+                        && it.serial + 1 == start.serial
+                        && self.body(&it, buffer).is_some()
+                })
             })
     }
 
     /// Every record in the flash, starting at `place`. Some may come twice.
     pub fn all_from(&self, place: Place) -> impl Iterator<Item = Record> {
-        let starts = self
-            .sectors_after(place.sector)
-            .map(|sector| Place { sector, offset: 0 });
-        iter::once(place)
-            .chain(starts)
-            .flat_map(|start| self.in_rest_of_sector(start))
+        self.walk(place, self.geometry.sectors)
     }
 
-    fn in_rest_of_sector(&self, mut place: Place) -> impl Iterator<Item = Record> {
-        let next = move || {
-            let record = self.header_at(place).or_else(|| self.search_from(place))?;
-            place = record.end;
-            Some(record)
-        };
-        iter::from_fn(next).filter(|record| self.was_finished(record))
+    /// Every record in the flash, ending with those of `sector`.
+    pub fn all_after(&self, sector: u32) -> impl Iterator<Item = Record> {
+        self.walk(self.start_after(sector), self.geometry.sectors - 1)
+    }
+
+    fn walk(&self, place: Place, more_sectors: u32) -> Walk<'_, F> {
+        Walk {
+            records: self,
+            place,
+            more_sectors,
+        }
+    }
+
+    fn start_after(&self, sector: u32) -> Place {
+        Place {
+            sector: (sector + 1) % self.geometry.sectors,
+            offset: 0,
+        }
     }
 
     pub fn body<'b>(&self, record: &Record, buffer: &'b mut Buffer) -> Option<&'b [u8]> {
@@ -234,9 +273,8 @@ impl<F: Flash> Records<F> {
     #[inline(never)] // As for `write`.
     pub fn shows_flawless_reports(&self) -> bool {
         let (buffer, corrected_before) = (&mut [0; _], self.corrected_reads.get());
-        let reports = (0..self.geometry.sectors)
-            .flat_map(|it| self.in_sector(it))
-            .filter(|it| it.kind == Kind::Report);
+        let all = self.all_after(self.geometry.sectors - 1);
+        let reports = all.filter(|it| it.kind == Kind::Report);
         let (all, readable) = reports.fold((0, 0), |(all, readable), it| {
             (
                 all + 1,

@@ -131,9 +131,7 @@ impl Scan {
     fn find_front(&mut self, records: &Records<impl Flash>) -> bool {
         let front = self.state.front;
         let oldest = (self.back > front).then(|| {
-            let mut ring = records
-                .sectors_after(self.head.sector)
-                .flat_map(|it| records.in_sector(it));
+            let mut ring = records.all_after(self.head.sector);
             ring.find(|record| record.kind == Kind::Report && record.serial >= front)
         });
         let oldest = oldest.flatten();
