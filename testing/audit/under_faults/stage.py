@@ -92,6 +92,8 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
             self.enrol(dice)
         if options.upgrade in (None, PREVIOUS):
             self.use_every_feature()
+        else:
+            self.record("founded_before_version_3")
         shutil.copytree(g.dir, f"{g.root}/stale")
         self.say(f"sites {self.sites}, archive after {self.after} s, {g.tuning}")
 

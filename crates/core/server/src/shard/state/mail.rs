@@ -266,18 +266,27 @@ impl Mailbox {
             || (self.spent_in_v2.iter()).any(|it| it.0 == heading.id && date < it.1)
     }
 
-    /// For an id that no letter has. It is true too if the mailbox can no longer tell.
-    pub fn may_have_offered(&self, id: CommandId, date: WallTime) -> bool {
-        self.spent.may_have_arrived(id, date) || date < self.unlisted_until()
+    /// For an id that no letter has, in a group that was `founded_on` that version. It is true too if the mailbox can no
+    /// longer tell.
+    pub fn may_have_offered(
+        &self,
+        id: CommandId,
+        date: WallTime,
+        founded_on: GroupVersion,
+    ) -> bool {
+        let has_a_fate = |fate| self.spent.has(id, fate, date);
+        self.spent.may_have_arrived(id, date)
+            || founded_on < GroupVersion::V3
+                && date < self.unlisted_until()
+                && ![Fate::Cancelled, Fate::Unoffered]
+                    .into_iter()
+                    .any(has_a_fate)
     }
 
-    /// The latest expiry among the letters that group version 2 forgot, which left no fate. Version 3 did not note it, and
-    /// its first id hid it.
+    /// No letter that group version 2 forgot, and which so left no fate, expires later. Version 3 did not note which those
+    /// were, so this goes by all that were forgotten before version 4.
     fn unlisted_until(&self) -> WallTime {
-        let is_untouched = self.spent.bytes() == 0;
-        (self.spent.unlisted_until)
-            .or(is_untouched.then_some(self.forgotten.1))
-            .unwrap_or_default()
+        self.spent.unlisted_until.unwrap_or(self.forgotten.1)
     }
 
     fn forget(&mut self, place: usize, heading: &Heading, date: WallTime) -> Letter {

@@ -76,13 +76,13 @@ impl Leader {
                 ..
             } => {
                 let (id, only_from) = (*id, only_from.as_deref());
-                let end_of_doubt = self.end_of_doubt(view);
+                let doubts = (self.end_of_doubt(view), cx.directory().founded_on());
                 let wanted = Wanted { id, only_from };
                 let act = |it| match action {
                     Action::Release if self.cannot_fetch(it, view, cx) => {
                         self.outcome(it, wanted, Some(Refused::HasAGateway))
                     }
-                    _ => self.act(it, *action, wanted, end_of_doubt, view),
+                    _ => self.act(it, *action, wanted, doubts, view),
                 };
                 own.into_iter().map(act).collect()
             }
@@ -297,7 +297,7 @@ impl Leader {
         session: SessionId,
         action: Action,
         wanted: Wanted<'_>,
-        end_of_doubt: GroupTime,
+        (end_of_doubt, founded_on): (GroupTime, GroupVersion),
         view: &LeaderView<'_>,
     ) -> Outcome {
         let letters = self.mail.boxes.letters(session);
@@ -321,7 +321,11 @@ impl Leader {
         let unknown = wanted.id.filter(|_| letters.is_empty());
         let mailbox = self.mail.boxes.of(session);
         let may_have_arrived = match unknown {
-            Some(id) if mailbox.is_some_and(|it| it.may_have_offered(id, view.date)) => true,
+            Some(id)
+                if mailbox.is_some_and(|it| it.may_have_offered(id, view.date, founded_on)) =>
+            {
+                true
+            }
             Some(id) if mailbox.is_some_and(|it| it.spent.has(id, Fate::Cancelled, view.date)) => {
                 false
             }
