@@ -20,5 +20,4 @@ For each we asked what a refusal would cost in the honest world, which is by far
 - A new flag, such as `--no-other-restore`, that each restore must give. Every script would gain it once and keep it, so it would say no more than `--yes` does.
 - To refuse a `bootstrap` from a folder that is a copy, as servers tell by `origin`. People rightly move `authority/` to another machine before they bootstrap, and a snapshot would still pass.
 
-**What a flag cannot do.** The two warnings come from commands that go on. A vehicle's flag ends when it next saves a report, and firmware of 0.1.0 raises no alarm before that. The table has [no flag for a blackout](bug-3163-some-readers-had-no-flag-after-a-blackout.md).
-Clocks that were wrong by over 30 days, or a read that begins further back than that and ends before the span, escape 1113's flag. Those cases are silent, so they are known issues.
+**What a flag cannot do.** The two warnings come from commands that go on. Some readers and firmware of 0.1.0 [had no flag for a blackout](bug-3163-some-readers-had-no-flag-after-a-blackout.md) at first, and 1113's flag [did not reach far enough](bug-1113-a-lost-span-was-missed-after-the-clocks-stepped-back.md#how-far-the-flag-reaches).

@@ -223,7 +223,7 @@ pub struct Flagged {
     pub alarms: u64,
     /// Those that have reports in the page.
     pub sessions: BTreeSet<SessionId>,
-    /// The read began at a date near this one, at which the lost span of a restore or an unsafe recovery ends. If every
+    /// The read has an end near this date, at which the lost span of a restore or an unsafe recovery ends. If every
     /// clock was wrong then, some of the lost reports belong in it.
     pub follows_loss: Option<WallTime>,
     /// The page passes over a blackout that began at this date. If that was a return to snapshots, the reports that were

@@ -95,6 +95,9 @@ pub struct FeedReport<'a> {
     payload: &'a [u8],
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     perhaps_incomplete: bool,
+    /// For a sink, which has nowhere else to put [a page's flag](types::Flagged::unconfirmed_after).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_after_ms: Option<WallTime>,
 }
 
 /// A [`FeedPage`] as JSON has it.
@@ -134,6 +137,7 @@ impl<'a> FeedReport<'a> {
             received_ms: report.received,
             made_ms: report.making.earlier_ms(report.received.0),
             payload: report.payload,
+            unconfirmed_after_ms: None,
             perhaps_incomplete: page.is_perhaps_incomplete(report.session),
         })
     }

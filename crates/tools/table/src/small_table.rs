@@ -172,6 +172,21 @@ mod tests {
     }
 
     #[test]
+    fn a_table_of_an_earlier_release_gains_its_new_columns_once() {
+        const EARLIER: &[Column] = &[Column::required("session", "long")];
+        let (store, root) = (store(), format!("group-{:016x}/vehicles", 1));
+        SmallTable::new(&store, root.clone(), EARLIER, "")
+            .create()
+            .unwrap();
+
+        let versions = [(); 2].map(|()| open(&store).log.next_version());
+
+        assert_eq!(versions, [2, 2]);
+        let commit = store.read_whole(&format!("{root}/_delta_log/{:020}.json", 1));
+        assert!(String::from_utf8_lossy(&commit.unwrap()).contains("unconfirmed_after_ms"));
+    }
+
+    #[test]
     fn a_live_file_that_has_gone_is_written_again_and_litter_is_deleted() {
         let store = store();
         let mut vehicles = open(&store);

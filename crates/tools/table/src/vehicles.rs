@@ -15,12 +15,17 @@ const COLUMNS: &[Column] = &[
     },
     Column::required("revoked", "boolean"),
     Column::required("erased_below", "long"),
+    Column {
+        nullable: true,
+        ..Column::required("unconfirmed_after_ms", "long")
+    },
 ];
 const SCHEMA: &str = "message vehicle {
     required int64 session;
     optional binary name (STRING);
     required boolean revoked;
     required int64 erased_below;
+    optional int64 unconfirmed_after_ms;
 }";
 
 pub fn table(store: &Store, group: u64) -> SmallTable<'_> {
@@ -46,6 +51,7 @@ pub fn rows(shards: &[Shard]) -> impl ExactSizeIterator<Item = Value> {
             "name": vehicle.name,
             "revoked": vehicle.revoked,
             "erased_below": vehicle.erased,
+            "unconfirmed_after_ms": vehicle.unconfirmed_after.map(|it| it.0),
         })
     })
 }

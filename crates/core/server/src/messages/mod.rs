@@ -395,6 +395,15 @@ pub(crate) struct Seek {
     /// Set if the descendants that it has come through have lost nothing of the span. They count reports before this position.
     #[serde(default, with = "directory::since_v3::hint")]
     pub whole_from: Option<keys::GroupTime>,
+    /// The open shard's [`Span::follows_loss`](crate::Span::follows_loss). No ancestor knows of its losses.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub follows_loss: Option<keys::WallTime>,
+    /// Set if those descendants may not have been handed their ancestors' lost spans. They had begun by this position.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub split_by: Option<keys::GroupTime>,
+    /// One of them has found the answer, which stands unless an ancestor has such a span.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub found: Option<crate::Span>,
 }
 
 /// An operator's change to the directory.

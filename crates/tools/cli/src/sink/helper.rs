@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use api::{Cursor, FeedPage, feed::FeedReport};
+use api::{Cursor, FeedPage, WallTime, feed::FeedReport};
 
 use crate::{local::die_with_this_process, reach::Reach, selection::Saved};
 
@@ -76,8 +76,10 @@ impl Helper {
     }
 
     /// The key is the session and not the name, which may come later, and would then move a vehicle to another partition.
-    pub fn add(&mut self, page: &FeedPage) -> anyhow::Result<()> {
-        for (report, json) in page.reports.iter().zip(FeedReport::all_in(page)) {
+    /// The first record takes the date of any `blackout`.
+    pub fn add(&mut self, page: &FeedPage, blackout: &mut Option<WallTime>) -> anyhow::Result<()> {
+        for (report, mut json) in page.reports.iter().zip(FeedReport::all_in(page)) {
+            json.unconfirmed_after_ms = blackout.take();
             write!(self.lines, "{} ", report.session)?;
             serde_json::to_writer(&mut self.lines, &json)?;
             self.lines.push(b'\n');

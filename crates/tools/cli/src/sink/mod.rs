@@ -72,6 +72,8 @@ impl Sink {
         // Or a rerun would take `--since 15min` for a later time.
         helper.commit(cursors.values(), &saved.reaches)?;
         let mut committed_at = Instant::now();
+        // A topic has only records, so the next one tells of a blackout. Until then the cursors stay before it.
+        let (mut blackout, mut moves) = (None, BTreeMap::new());
         loop {
             match pages
                 .receiver
@@ -79,8 +81,13 @@ impl Sink {
             {
                 Ok(page) => {
                     let page = page.context("cannot read the feed")?;
-                    helper.add(&page)?;
-                    for (shard, cursor) in cursor_moves(&page) {
+                    let began = page.flagged.as_ref().and_then(|it| it.unconfirmed_after);
+                    blackout = blackout.into_iter().chain(began).min();
+                    helper.add(&page, &mut blackout)?;
+                    moves.extend(cursor_moves(&page));
+                    while blackout.is_none()
+                        && let Some((shard, cursor)) = moves.pop_first()
+                    {
                         match cursor {
                             Some(cursor) => cursors.insert(shard, cursor),
                             None => cursors.remove(&shard),

@@ -63,6 +63,14 @@ pub struct Action {
     pub add: Option<File>,
     pub remove: Option<Removal>,
     pub protocol: Option<Protocol>,
+    #[serde(rename = "metaData")]
+    pub metadata: Option<Metadata>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Metadata {
+    pub schema_string: String,
 }
 
 #[derive(Deserialize)]
@@ -97,14 +105,22 @@ impl Definition {
         self.writer_features().iter().all(is_listed)
     }
 
-    pub fn actions(&self) -> [Value; 2] {
+    pub fn has_the_columns_of(&self, metadata: &Metadata) -> bool {
+        metadata.schema_string == self.schema()
+    }
+
+    fn schema(&self) -> String {
         let fields = Vec::from_iter(self.columns.iter().map(
             |it| json!({ "name": it.name, "type": it.kind, "nullable": it.nullable, "metadata": {} }),
         ));
+        json!({ "type": "struct", "fields": fields }).to_string()
+    }
+
+    pub fn actions(&self) -> [Value; 2] {
         let mut metadata = json!({
             "id": self.id(),
             "format": { "provider": "parquet", "options": {} },
-            "schemaString": json!({ "type": "struct", "fields": fields }).to_string(),
+            "schemaString": self.schema(),
             "partitionColumns": [],
             "configuration": { "delta.deletedFileRetentionDuration": VACUUM_SPARES },
         });

@@ -9,7 +9,10 @@ use parquet::{
     record::{Field, Row},
 };
 
-use super::{Definition, DeletionVector, File, Tags, actions::Protocol};
+use super::{
+    Definition, DeletionVector, File, Tags,
+    actions::{Metadata, Protocol},
+};
 use crate::rows;
 
 const SCHEMA: &str = "message checkpoint {
@@ -58,8 +61,9 @@ pub fn encode<'a>(
     rows::to_parquet(&schema, actions.chain(files.map(|it| it.action(true))))
 }
 
-pub fn decode(bytes: Bytes) -> Result<(Protocol, Vec<File>)> {
+pub fn decode(bytes: Bytes) -> Result<(Protocol, Metadata, Vec<File>)> {
     let (mut protocol, mut files) = (Protocol::default(), Vec::new());
+    let mut metadata = Metadata::default();
     for row in SerializedFileReader::new(bytes)?.get_row_iter(None)? {
         let row = row?;
         if let Some(Field::Group(add)) = field(&row, "add") {
@@ -68,9 +72,11 @@ pub fn decode(bytes: Bytes) -> Result<(Protocol, Vec<File>)> {
             && let Some(Field::ListInternal(features)) = field(action, "writerFeatures")
         {
             protocol.writer_features = features.elements().iter().filter_map(text_in).collect();
+        } else if let Some(Field::Group(action)) = field(&row, "metaData") {
+            metadata.schema_string = text(action, "schemaString").unwrap_or_default();
         }
     }
-    Ok((protocol, files))
+    Ok((protocol, metadata, files))
 }
 
 fn text_in(field: &Field) -> Option<String> {

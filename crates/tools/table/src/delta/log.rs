@@ -30,6 +30,7 @@ pub struct Log<'a> {
     next_version: u64,
     /// An earlier release may have made the table with fewer features and columns. The next commit then adds them.
     has_current_protocol: bool,
+    has_current_columns: bool,
     /// Those of the latest version, by path.
     files: BTreeMap<String, File>,
     /// The paths that only earlier versions have, each with the version that removed it.
@@ -50,6 +51,7 @@ impl<'a> Log<'a> {
             definition,
             next_version: 0,
             has_current_protocol: false,
+            has_current_columns: false,
             files: BTreeMap::new(),
             removed: BTreeMap::new(),
         }
@@ -100,7 +102,8 @@ impl<'a> Log<'a> {
             let (&base, _) = base.with_context(|| format!("it lacks version {gap}"))?;
             let bytes = self.store.read_whole(&self.path(base, CHECKPOINT))?;
             (first, self.next_version) = (base, base);
-            let (protocol, files) = checkpoint::decode(bytes.into())?;
+            let (protocol, metadata, files) = checkpoint::decode(bytes.into())?;
+            self.has_current_columns = self.definition.has_the_columns_of(&metadata);
             self.has_current_protocol = self.definition.is_met_by(&protocol);
             self.apply(files, Vec::new());
         }
@@ -113,7 +116,11 @@ impl<'a> Log<'a> {
                     add,
                     remove,
                     protocol,
+                    metadata,
                 } = action?;
+                if let Some(metadata) = metadata {
+                    self.has_current_columns = self.definition.has_the_columns_of(&metadata);
+                }
                 if let Some(protocol) = protocol {
                     self.has_current_protocol = self.definition.is_met_by(&protocol);
                 }
@@ -143,7 +150,7 @@ impl<'a> Log<'a> {
     /// A file that is `added` takes the place of any with its path.
     pub fn commit(&mut self, added: Vec<File>, removed: Vec<String>) -> Result<()> {
         let mut lines = vec![actions::commit_info()];
-        if self.next_version == 0 || !self.has_current_protocol {
+        if self.next_version == 0 || !self.has_current_protocol || !self.has_current_columns {
             lines.extend(self.definition.actions());
         } else if added.is_empty() && removed.is_empty() {
             return Ok(());
@@ -167,7 +174,7 @@ impl<'a> Log<'a> {
             added.len(),
             removed.len()
         );
-        self.has_current_protocol = true;
+        (self.has_current_protocol, self.has_current_columns) = (true, true);
         self.apply(added, removed);
         Ok(())
     }
@@ -408,7 +415,7 @@ mod tests {
         log.commit(vec![file.clone()], Vec::new()).unwrap();
         log.trim(Duration::ZERO).unwrap();
         let bytes = store.read_whole(&path(2, CHECKPOINT)).unwrap();
-        let (protocol, files) = checkpoint::decode(bytes.into()).unwrap();
+        let (protocol, _, files) = checkpoint::decode(bytes.into()).unwrap();
         assert_eq!(
             protocol.writer_features,
             ["wrenfieldArchive", "invariants", "deletionVectors"]

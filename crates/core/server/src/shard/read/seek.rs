@@ -11,8 +11,8 @@ use wire::{SessionId, ShardId};
 
 use super::feed::Feed;
 use crate::{
-    Kept, Lookup, Span,
-    messages::Seek,
+    Answer, Kept, Lookup, Span,
+    messages::{Onward, Reply, Seek},
     shard::state::{State, index::Index},
 };
 
@@ -43,9 +43,7 @@ pub(super) fn seek(
     } = *feed;
     let (session, timeline) = (index.session(id).unwrap_or_default(), &state.timeline);
     let (end, inherited) = (session.position.next, index.inherited(id, memtable));
-    let has_recovered =
-        directory.founded_on() == GroupVersion::V1 && directory.layout.unsafe_recoveries.count > 0;
-    if let Some(parent) = state.parent_with_lost_spans(from..until, has_recovered) {
+    if let Some(parent) = state.parent_with_lost_spans(from..until, may_lack_spans(directory)) {
         return Sought::InParent(parent);
     } else if from > until || from > session.heard_by() {
         return Sought::At(end);
@@ -90,6 +88,11 @@ pub(super) fn seek(
     }
 }
 
+/// Whether a shard may have been split on group version 1, after an unsafe recovery.
+fn may_lack_spans(directory: &Directory) -> bool {
+    directory.founded_on() == GroupVersion::V1 && directory.layout.unsafe_recoveries.count > 0
+}
+
 /// The first flush, from `first` on, that may have lost some of a session's reports.
 fn next_loss(id: SessionId, first: u64, state: &State) -> u64 {
     let parts = (state.manifest.segments_with_losses())
@@ -127,7 +130,8 @@ pub(super) fn span(
         first,
         from,
         until,
-        follows_loss: state.loss_before(state.calendar.date_of(from)),
+        follows_loss: (seek.follows_loss)
+            .or_else(|| state.loss_near(state.calendar.dates_of(from..from))),
         precedes_loss: next_loss(session, state.timeline.flush_at(from), state) != u64::MAX,
         // A search from the very start ends at once, without asking any ancestor.
         is_whole: has_lost_none(seek, state)
@@ -136,9 +140,42 @@ pub(super) fn span(
     }
 }
 
-pub(super) fn for_the_parent(seek: Seek, state: &State) -> Seek {
-    let whole_from = has_lost_none(seek, state).then_some(state.inherited_until);
-    Seek { whole_from, ..seek }
+pub(super) fn ask_the_parent(
+    parent: ShardId,
+    seek: Seek,
+    state: &State,
+    directory: &Directory,
+) -> Reply {
+    let onward = Onward::Seek(Seek {
+        whole_from: has_lost_none(seek, state).then_some(state.inherited_until),
+        split_by: may_lack_spans(directory).then(|| split_by(seek, state)),
+        ..seek
+    });
+    Reply::Onward { parent, onward }
+}
+
+/// Gives `span`, unless it begins so early that an ancestor which saved nothing after an unsafe recovery may have lost it.
+pub(super) fn conclude(seek: Seek, span: Span, state: &State, directory: &Directory) -> Reply {
+    let may_be_lost = may_lack_spans(directory)
+        && directory.group_version() >= GroupVersion::V4
+        && !state.timeline.has_expired_any()
+        && seek.from < seek.until.min(split_by(seek, state));
+    match state.stage.parent().filter(|_| may_be_lost) {
+        Some(parent) => {
+            let found = Some(span);
+            ask_the_parent(parent, Seek { found, ..seek }, state, directory)
+        }
+        None => Reply::Answer(Ok(Answer::Span(span))),
+    }
+}
+
+/// Nothing records when a shard began, but that was before its first report.
+fn split_by(seek: Seek, state: &State) -> GroupTime {
+    let timeline = &state.timeline;
+    let end_of_first_flush = timeline.start_of(timeline.flush_after(GroupTime(0)));
+    let mut ends = [end_of_first_flush, timeline.end].into_iter();
+    let own = ends.find(|it| *it > GroupTime(0)).unwrap_or(state.time);
+    seek.split_by.map_or(own, |it| it.min(own))
 }
 
 /// Whether the span is clear of all that this shard and its descendants have given up, and of any lost end of its log.

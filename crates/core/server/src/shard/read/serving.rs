@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use keys::GroupTime;
+use keys::{GroupTime, WallTime};
 use wire::SessionId;
 
 use super::{
@@ -108,6 +108,7 @@ impl Reads {
                 {
                     return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
                 }
+                let follows_loss = feed.state.loss_for(heard, since..until);
                 let (from, until) = (run.start, run.end);
                 self.serve_seek(
                     read,
@@ -116,6 +117,9 @@ impl Reads {
                         from,
                         until,
                         whole_from: Some(GroupTime(0)),
+                        follows_loss,
+                        split_by: None,
+                        found: None,
                     },
                     index,
                     feed,
@@ -212,17 +216,20 @@ impl Reads {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        if let Some(gap) = (feed.state).lost_in_a_recovery(seek.session, seek.from..seek.until) {
+        let (state, directory, positions) = (feed.state, cx.directory(), seek.from..seek.until);
+        if let Some(gap) = state.lost_in_a_recovery(seek.session, positions, seek.split_by) {
             return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
+        } else if let Some(span) = seek.found {
+            return self.reply(read, seek::conclude(seek, span, state, directory), rpc);
         }
-        match seek::seek(seek, index, feed, cx.directory()) {
+        match seek::seek(seek, index, feed, directory) {
             Sought::At(first) => {
-                let span = seek::span(seek, first, feed.state);
-                self.answer(read, Ok(Answer::Span(span)), rpc)
+                let span = seek::span(seek, first, state);
+                self.reply(read, seek::conclude(seek, span, state, directory), rpc)
             }
             Sought::InParent(parent) => {
-                let onward = Onward::Seek(seek::for_the_parent(seek, feed.state));
-                self.reply(read, Reply::Onward { parent, onward }, rpc)
+                let onward = seek::ask_the_parent(parent, seek, state, directory);
+                self.reply(read, onward, rpc)
             }
             Sought::OnDisk {
                 lookup,
@@ -473,11 +480,11 @@ impl Reads {
             }
             (OnDisk::Seek(seek, _), Found::Reports(reports)) if !reports.is_empty() => {
                 let span = seek::span(seek, reports[0].seq, state);
-                self.answer(read, Ok(Answer::Span(span)), rpc)
+                self.reply(read, seek::conclude(seek, span, state, cx.directory()), rpc)
             }
             (OnDisk::Seek(seek, first_in_memory), Found::Expired { first_kept }) => {
                 let span = seek::span(seek, first_kept.unwrap_or(first_in_memory), state);
-                self.answer(read, Ok(Answer::Span(span)), rpc)
+                self.reply(read, seek::conclude(seek, span, state, cx.directory()), rpc)
             }
             (_, found) if let Some(refusal) = refusal_for_overload(&found) => {
                 self.reply(read, refusal, rpc)
@@ -534,8 +541,11 @@ impl Reads {
             {
                 state.flagged_among(state.alarms.sessions(), None)
             }
-            Wanted::Query(Query::Feed { cursor, .. }) => {
-                state.flagged_among(sessions(), cursor.since)
+            Wanted::Query(Query::Feed { cursor, until, .. })
+                if cursor.since.or(until).is_some() =>
+            {
+                let dates = cursor.since.unwrap_or_default()..until.unwrap_or(WallTime(u64::MAX));
+                state.flagged_among(sessions(), Some(dates))
             }
             _ => state.flagged_among(sessions(), None),
         };

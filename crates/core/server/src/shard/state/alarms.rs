@@ -85,14 +85,14 @@ impl State {
             && self.stage.accepts(session)
     }
 
-    /// For a page of the feed that has reports of `sessions`, and whose cursor may have a date.
+    /// For a page of the feed that has reports of `sessions`, and whose reader may want only some `dates`.
     pub fn flagged_among(
         &self,
         sessions: impl Iterator<Item = SessionId>,
-        since: Option<WallTime>,
+        dates: Option<std::ops::Range<WallTime>>,
     ) -> Option<Box<Flagged>> {
         let mut flagged = Flagged {
-            follows_loss: since.and_then(|it| self.loss_before(it)),
+            follows_loss: dates.and_then(|it| self.loss_near(it)),
             ..Flagged::default()
         };
         if self.stage.children().is_some() {

@@ -176,23 +176,43 @@ impl State {
         Some(wait_for_servers.map_or(end, |it| it.end))
     }
 
-    /// The end of the last span that only clocks keep apart from `since`. A read from that date is whole only if they were
+    /// The end of the last span that only clocks keep apart from `dates`. A read of those is whole only if the clocks were
     /// right. Nothing may ever show that they were not, so every such read is told.
-    ///
-    /// Those at a restore may have been slow. Those of the servers that an unsafe recovery lost may have been wrong either way.
-    pub fn loss_before(&self, since: WallTime) -> Option<WallTime> {
-        let restores = (self.unknown.iter())
-            .filter(|it| it.is_dated_by_a_restore() && it.dates_in_doubt().contains(&since))
-            .map(|it| it.overrun.end);
-        let slack = SLOWEST_CLOCKS.as_millis() as u64;
-        let recoveries = (self.manifest.cuts.iter().filter(|it| it.recovery > 0))
-            .map(|it| self.calendar.dates_of(it.end..it.at))
-            .filter(|it| {
-                (it.start.0.saturating_sub(slack)..it.end.0.saturating_add(slack))
-                    .contains(&since.0)
-            })
-            .map(|it| it.end);
-        restores.chain(recoveries).max()
+    pub fn loss_near(&self, dates: Range<WallTime>) -> Option<WallTime> {
+        self.loss_within(|_| SLOWEST_CLOCKS, dates)
+    }
+
+    /// Likewise for a session whose last report has position `heard`. Its vehicle raises an alarm before it saves another,
+    /// and until then no date is too far off.
+    pub fn loss_for(&self, heard: GroupTime, dates: Range<WallTime>) -> Option<WallTime> {
+        let error = |it: &Unknown| match heard <= it.positions.start {
+            true if self.ledger.expire_before < it.positions.end => Duration::MAX,
+            _ => SLOWEST_CLOCKS,
+        };
+        self.loss_within(error, dates)
+    }
+
+    /// The clocks at a restore may have been slow. Those of the servers that an unsafe recovery lost may have been wrong
+    /// either way. A read that reaches across a span is refused, so only its two ends matter.
+    fn loss_within(
+        &self,
+        error: impl Fn(&Unknown) -> Duration,
+        dates: Range<WallTime>,
+    ) -> Option<WallTime> {
+        let is_near = |it: &Unknown| {
+            let Range { start, end } = it.overrun;
+            let is_after = end <= dates.start && dates.start.since(end) < error(it);
+            match it.positions.is_empty() {
+                true if dates.start < end => {
+                    start.since(dates.start) <= error(it)
+                        || dates.end <= start && start.since(dates.end) < error(it)
+                }
+                true => is_after,
+                false => is_after && it.is_dated_by_a_restore(),
+            }
+        };
+        let spans = (self.unknown.iter().cloned()).chain(self.spans_before_recoveries());
+        spans.filter(is_near).map(|it| it.overrun.end).max()
     }
 
     /// Those that a child cannot tell from the ledger and the calendar, which it inherits.
@@ -220,15 +240,18 @@ impl State {
         self.stage.parent().filter(|_| may_have_some)
     }
 
-    /// An ancestor's answer to that. A child's own first cut speaks for the time after the ancestor's last report.
+    /// An ancestor's answer to that. A child's own first cut speaks for the time after the ancestor's last report, unless
+    /// the recovery may have come before the split, which was over by `split_by`.
     pub fn lost_in_a_recovery(
         &self,
         session: SessionId,
         positions: Range<GroupTime>,
+        split_by: Option<GroupTime>,
     ) -> Option<Gap> {
         let from = positions.start.max(self.ledger.expire_before);
         let lost = self.positions_before_recoveries().find(|it| {
-            it.start < self.reports_end() && it.start.max(from) < it.end.min(positions.end)
+            (it.start < self.reports_end() || Some(it.end) <= split_by)
+                && it.start.max(from) < it.end.min(positions.end)
         })?;
         let dates = self.calendar.dates_of(lost);
         Some(Gap {
@@ -450,8 +473,15 @@ mod tests {
             Some(ShardId(0))
         );
         assert_eq!(child.parent_with_lost_spans(between(300, 400), false), None);
-        let is_lost = |from| (parent.lost_in_a_recovery(van, between(from, from + 10))).is_some();
+        let is_lost =
+            |from| (parent.lost_in_a_recovery(van, between(from, from + 10), None)).is_some();
         assert_eq!([50, 150, 250].map(is_lost), [false, true, false]);
+
+        // Bug 3171. It saved nothing after the recovery, which concerns only a child that may have begun later.
+        parent.timeline.end = GroupTime(100);
+        let is_lost =
+            |at| (parent.lost_in_a_recovery(van, between(150, 160), Some(GroupTime(at)))).is_some();
+        assert_eq!([190, 210].map(is_lost), [false, true]);
     }
 
     /// Its first leader begins an era of its own, and then joins the group's.
@@ -495,17 +525,12 @@ mod tests {
         assert_eq!(doubted[1], GroupTime(30)..GroupTime(50));
     }
 
-    /// The lost servers' clocks were an hour slow, and a read from long before ends just short of the recovery's span.
+    /// Bugs 1113 and 3270. The recovery lost day 100.
     #[test]
-    #[should_panic(expected = "the read has no flag")]
-    fn known_issue_1113_a_read_that_begins_long_before_an_unsafe_recovery_is_flagged() {
-        let (mut state, day) = (State::new(ShardId(0)), 86_400_000);
-        apply(
-            &mut state,
-            100 * day,
-            100 * day,
-            [Command::Upgrade(GroupVersion::V4)],
-        );
+    fn a_read_with_either_end_near_a_recovery_is_flagged_and_so_is_any_of_a_silent_vehicle() {
+        let (mut parent, day) = (State::new(ShardId(0)), 86_400_000);
+        let upgrade = Command::Upgrade(GroupVersion::V4);
+        apply(&mut parent, 100 * day, 100 * day, [upgrade]);
         let cut = directory::Cut {
             flush: 0,
             settled: 0,
@@ -515,13 +540,25 @@ mod tests {
             recovery: 1,
             is_inherited: false,
         };
-        std::sync::Arc::make_mut(&mut state.manifest).cuts.push(cut);
+        std::sync::Arc::make_mut(&mut parent.manifest)
+            .cuts
+            .push(cut);
+        let mut child = State::new(ShardId(0));
+        child.unknown = parent.spans_for_a_child();
 
-        assert!(state.loss_before(WallTime(99 * day)).is_some());
-        assert!(
-            state.loss_before(WallTime(60 * day)).is_some(),
-            "the read has no flag"
-        );
+        let reads = [(10, 60), (60, 99), (99, 100), (110, 200), (140, 200)];
+        let reads = reads.map(|(since, until)| WallTime(since * day)..WallTime(until * day));
+        let near = [false, true, true, true, false];
+        for state in [parent, child] {
+            let of_the_feed = reads.clone().map(|it| state.loss_near(it).is_some());
+            let of_a_van = |heard| {
+                (reads.clone()).map(|it| state.loss_for(GroupTime(heard * day), it).is_some())
+            };
+            assert_eq!(
+                [of_the_feed, of_a_van(102), of_a_van(99)],
+                [near, near, [true; 5]]
+            );
+        }
     }
 
     /// Bug 2271. The backup ends at 100, and the restored group's servers start at 200.

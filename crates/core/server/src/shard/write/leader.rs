@@ -20,6 +20,7 @@ use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId};
 
 use super::{
     admission::{AdmissionControl, Headroom},
+    alarms::implied_by,
     backup_requests::BackupRequests,
     changes::Changes,
     commit::Withheld,
@@ -425,7 +426,8 @@ impl Leader {
             self.settle_doubt(id, &mut session, acknowledged.copied(), view);
         }
         if is_opening {
-            if let Some(&acknowledged) = acknowledged {
+            let implied = || implied_by(&packet, &session, view.state);
+            if let Some(acknowledged) = acknowledged.copied().or_else(implied) {
                 self.raise_alarm_if_behind(id, &session, acknowledged, view);
             }
             if !was_due_a_ticket {

@@ -122,6 +122,10 @@ pub(super) fn run(
         .then(|| check_has_stopped(old_dir, replaced()))
         .transpose()?;
     let mut loss = vec![describe_loss(&foreseen, &unknown, &survey)];
+    loss.push(format!(
+        "Go on only if it is now {}, as this machine says. Readers are told that nothing later is lost.",
+        super::date(now())
+    ));
     loss.extend((!args.rehearse).then(|| UNSEEN_RIVALS.to_owned()));
     if args.consent.asks_only_once() {
         loss.extend(what_is_lacking(
