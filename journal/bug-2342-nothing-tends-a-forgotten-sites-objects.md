@@ -11,6 +11,6 @@ An unsafe recovery forgot a site, which was not added again. Its folder kept an 
 - Only an `add` of a shard reserves the prefix. Until then no server can tell that folder from a live site's that its directory lacks, and a wrong guess deletes live objects.
 - A keeper that kept its quorum has no cut, and so records no erasure of a van that it never knew. [Bug 2222](bug-2222-a-purge-missed-a-forgotten-splits-folders.md)'s cure is only for closed roots.
 
-**What was done.** The authority's folder has every added site's claim, so `status` names a forgotten one when it is run beside that folder. It cannot elsewhere, since no server knows of the site.
+**What was done.** The authority's folder has every added site's claim, so `status` names a forgotten one when it is run beside that folder. It cannot elsewhere, since no server knows of the site. That folder is often offline, so `unsafe-recover`, which needs it, says the same as it ends.
 
 **Tests.** `histories/recovery_forgets_a_site.py said gone` holds. `histories/recovery_forgets_a_site.py purge gone` is expected to fail.

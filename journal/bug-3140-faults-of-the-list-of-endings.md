@@ -28,7 +28,7 @@ The root's order names a shard only if the list had an entry for it. So a defaul
 
 A shard skips an entry from before an earlier recovery, since it has given those numbers out again. One that is given up takes none. `unsafe-recover` still said that the list was repeated, while erased reports were given out.
 To apply such an erasure needs the van's count at the earlier cut, which no log keeps. So the command asks what is now ended of each such van, and exits 1 with the commands to repeat. That costs one committed entry for each, and nothing in a group's first recovery unless it gives a shard up.
-A later, partial erasure [hid an earlier one](bug-3145-a-partial-erasure-hid-a-listed-one.md) from this check. That the entries are only named is [bug 3146](bug-3146-a-late-list-is-not-applied.md).
+A later, partial erasure [hid an earlier one](bug-3145-a-partial-erasure-hid-a-listed-one.md) from this check. That the entries were only named was [bug 3146](bug-3146-a-late-list-is-not-applied.md).
 
 ## 3143: `confirm` refused when there was no archive
 

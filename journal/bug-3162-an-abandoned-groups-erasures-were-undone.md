@@ -7,6 +7,7 @@ A restored group erased a van, and was then given up with `restore --abandon-lat
 The abandoned group's erasures now go the way of the list of endings, from its backups and from its entries in that list. Only backups that the root vouches for count, and the command warns if it cannot read or check them. It does not fail, since damage may be why the group is abandoned.
 Revocations stay as they were, because that flag is the operator's word that they may be undone.
 
-A backup does not say whether an erasure took all that the van then had. If the van has reported since, and the list lacks the erasure, it goes by its numbers. That covers every report that the abandoned group had.
+A backup does not say whether an erasure took all that the van then had. If the van had reported since, and the list lacked the erasure, it went by its numbers. That covers every report that the abandoned group had, but not those that only the new restore's disks have.
+It now follows the rule for two forks: an erasure that took all that the two histories shared is for every report from before its date.
 
-The test is `left_behind_of_a_rival.py abandoned`.
+The tests are `left_behind_of_a_rival.py abandoned` and `abandoned_erasure_spares_unarchived_reports.py`.

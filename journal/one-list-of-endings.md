@@ -37,7 +37,7 @@ Its admin [signs it](bug-3140-faults-of-the-list-of-endings.md).
 
 ## What it cannot know
 
-With no archive, an ending that only the lost servers had, and that was ordered through the API or from another folder, is in no list. It is then as safe as a report, and `unsafe-recover` says to repeat it. Operators can share one file with `--endings`.
+With no archive, an ending that only the lost servers had, and that was ordered through the API or from another folder, is in no list. So such a call [succeeds only once every voter has it](bug-3147-endings-that-no-list-has.md). Operators can share one file with `--endings`.
 A name that was blocked for sites which are yet to be added is not in the list either.
 
 ## Tests

@@ -26,7 +26,8 @@ info:
     Every command is safe to repeat with the same body, and is done when its `waiting_for` is empty.
 
     `revoke`, `erase` and `replaceKey` act at once. But if the shard has a store, they are done only when that has the change,
-    so that it would survive a return to snapshots. They wait up to 3 s for that, or not at all with `Prefer: wait=0`.
+    so that it would survive a return to snapshots. If it has none, they are done when all of its voters have the change,
+    so that it would survive an unsafe recovery. They wait up to 3 s for that, or not at all with `Prefer: wait=0`.
     After that they give 503 with the refusal `NotBackedUp`, which means that the change is in force but not yet safe.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ certificate: [] }]
@@ -192,7 +193,7 @@ paths:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
                   end: { type: integer, format: int64, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
-                  follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a lost span, if the read begins in the 30 days after a restore's, or within 30 days of an unsafe recovery's. If every clock was wrong then, some lost reports belong in the answer." }
+                  follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a lost span, if the read begins in the 30 days after a restore's, or has an end within 30 days of an unsafe recovery's. A query needs no such nearness while its vehicle has saved nothing since. If every clock was wrong then, some lost reports belong in the answer." }
                   unconfirmed_after_ms: { $ref: "#/components/schemas/UnconfirmedAfter" }
                   perhaps_received_later: { const: true, description: "No report was received between the dates, but some that came later were made between them, or may have been. Ask again with `made=true`." }
                   next: { type: integer, format: int64, description: "With `made`, the next page's `from`. The last page has none." }
@@ -872,7 +873,7 @@ paths:
   /v1/sessions/{session}/confirm:
     post:
       operationId: confirm
-      summary: Wait until the store has each revocation, erasure and new key of a session that is in force
+      summary: Wait until the store, or with none every voter, has each revocation, erasure and new key of a session that is in force
       description: It changes nothing. It waits, and gives 503 with `NotBackedUp`, just as those commands do.
       parameters: [{ $ref: "#/components/parameters/session" }]
       responses: *command

@@ -45,7 +45,7 @@ def finish(servers, method, path, body=...):
     for server in servers:
         answer = https.call(group, server, "admin", method, f"/v1/sessions/{path}", body)
         print(method, path, "at", server, answer)
-        if answer == (200, {"waiting_for": []}):
+        if https.is_in_force(*answer):
             return True
 
 

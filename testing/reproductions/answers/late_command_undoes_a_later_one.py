@@ -33,7 +33,7 @@ def lag(to):
 
 
 def command(method, path, body=...):
-    assert https.call(group, VIA, "admin", method, f"/v1/sessions/{path}", body) == (200, {"waiting_for": []})
+    assert https.is_in_force(*https.call(group, VIA, "admin", method, f"/v1/sessions/{path}", body))
 
 
 def is_revoked(session):

@@ -1,16 +1,17 @@
 """A group has no archive. A van is revoked and erased while two servers are down. The other three are then lost, and the
 operator makes an unsafe recovery with no list that has those changes.
 
-`hidden`: a client then erases the van's first report only. The list turns up, and its erasure must be named (bug 3145).
-`late`: the list turns up, and should be applied (bug 3146).
-`unlisted`: the changes were calls of the API, and should last (bug 3147). With `said`, the recovery must warn of that."""
+`hidden`: a client then erases the van's first report only. The list turns up, and its erasure must be repeated (bug 3145).
+`late`: the van reports again. The list turns up, and must be put in force, and spare those reports (bug 3146).
+`unlisted`: the changes are calls of the API, which must not succeed, and must last once they are confirmed (bug 3147).
+With `said` they are not confirmed, and the recovery must warn of that."""
 
 import os
 import sys
 from pathlib import Path
 
 from group import need, verdict, wait_for
-from https import call
+from https import call, is_in_force
 from sources_rig import say
 from survivors_rig import LOST, Survivors
 
@@ -20,7 +21,14 @@ g = Survivors()
 
 def finish(action, body=...):
     path = f"/v1/sessions/{g.van}/{action}"
-    wait_for(action, lambda: call(g, min(g.servers), "admin", "POST", path, body)[0] == 200)
+    answers = []
+    wait_for(
+        action,
+        lambda: (
+            answers.append(call(g, min(g.servers), "admin", "POST", path, body)) or is_in_force(*answers[-1])
+        ),
+    )
+    return answers[-1]
 
 
 # This ack needs both survivors, so they surely have both reports.
@@ -30,9 +38,14 @@ g.start_and_await(1, 2)
 g.await_health()
 g.stop_the_survivors()
 if "unlisted" in sys.argv:
-    finish("revoke")
-    finish("erase", {"below": 2, "all": True})
+    answers = finish("revoke"), finish("erase", {"below": 2, "all": True})
+    if any(status == 200 or "wrenfield confirm" not in str(body) for status, body in answers):
+        verdict(True, f"though only three servers have them, the calls give {answers}")
+    if "said" not in sys.argv:
+        g.must("confirm", "van")
 else:
+    if "late" in sys.argv:
+        need(g.report("van", ["lost"], patience=90), "an ack")
     g.must("revoke", "van")
     g.must("erase", "van", "--yes")
     found = Path(g.dir, "endings.jsonl").rename(f"{g.root}/found.jsonl")
@@ -51,14 +64,16 @@ g.recover_unsafely(None)
 if "hidden" in sys.argv:
     finish("erase", {"below": 1})
     need(g.query("van", "--skip-lost") == (["private-too"], 0), "the second report is not back")
-    if "`erase van`" not in say(g, "--endings", found, "unsafe-recover", "--repeat-endings").stderr:
-        verdict(True, "an erased report is given, and the check does not say so")
-    g.must("revoke", "van")
-    g.must("erase", "van", "--yes")
-    code = say(g, "--endings", found, "unsafe-recover", "--repeat-endings").returncode
-    verdict(code != 0, f"once both are repeated, the check exits {code}")
+kept, codes = [], []
 if "late" in sys.argv:
-    say(g, "--endings", found, "unsafe-recover", "--repeat-endings")
+    # The first of these takes the number of a report that only the lost servers had, and that the erasure covers.
+    need(g.report("van", kept := ["later", "last"], patience=90), "an ack")
+if "unlisted" not in sys.argv:
+    codes = [say(g, "--endings", found, "unsafe-recover", "--repeat-endings").returncode for _ in range(2)]
 reports, code = g.query("van", "--skip-lost")
 need(code == 0, "a query")
-verdict(bool(reports), f"the erased van has {reports}")
+is_revoked = call(g, min(g.servers), "admin", "GET", f"/v1/sessions/{g.van}")[1]["revoked"]
+verdict(
+    reports != kept or any(codes) or not is_revoked,
+    f"the erased van has {reports}; it is revoked: {is_revoked}; the list's checks exit {codes}",
+)

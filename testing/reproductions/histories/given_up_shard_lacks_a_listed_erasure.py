@@ -1,5 +1,5 @@
 """Bug 3142. A van's archived report is erased while the store is away, so that only its shard and the list of endings know.
-All five replicas are then lost. The shard begins again from its backup, so `unsafe-recover` must name the erasure."""
+All five replicas are then lost. The shard begins again from its backup, so `unsafe-recover` must repeat the erasure (bug 3146)."""
 
 import os
 import subprocess as sp
@@ -26,9 +26,8 @@ for server in lost:
     g.add(f"s{server}")
 code, said = recovery.wait(300), open(log).read()
 print(said)
-need(g.query("van", "--skip-lost") == (["private"], 0), "the backup has the erasure")
-if not code or "`erase van`" not in said:
-    verdict(True, "the erased report is back, and the recovery has not said so")
-g.must("erase", "van", "--yes")
+if code or g.query("van", "--skip-lost") != ([], 0):
+    verdict(True, f"the erased report is back, or the recovery has failed: it exits {code}")
+need("erased 1 of the reports of van again" in said, "the backup has the erasure")
 found = g.query("van", "--skip-lost"), say(g, "unsafe-recover", "--repeat-endings").returncode
-verdict(found != (([], 0), 0), f"once it is repeated, a query and a second check give {found}")
+verdict(found != (([], 0), 0), f"a query and a second check give {found}")

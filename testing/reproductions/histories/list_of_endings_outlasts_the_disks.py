@@ -6,7 +6,7 @@ A second recovery, with the same list, must spare the key that the van has been 
 It is then run from a folder that has no list (bug 3141).
 `restore`: the group is instead restored from copies that were made before the changes.
 `edited`: a line is copied for another van, which must lose nothing (bug 3140).
-`late`: the list turns up only after the recovery, and what is not in force must be named (bug 3142).
+`late`: the list turns up only after the recovery, and must be put in force then (bugs 3142 and 3146).
 `confirmed`: the changes are made with no list, as through the API, and then confirmed (bug 3143)."""
 
 import fcntl
@@ -86,13 +86,9 @@ if "edited" in sys.argv:
 if "late" in sys.argv:
     found = listed.rename(f"{g.root}/found.jsonl")
     g.recover_unsafely(None)
-    done = say(g, "--endings", found, "unsafe-recover", "--repeat-endings")
-    steps = "`enroll refitted --replace`", "`erase van`", "`revoke van`"
-    if not is_refused(done, "NOT in force") or not all(it in done.stderr for it in steps):
-        verdict(True, "endings that are not in force were not named")
-    for step in steps:
-        g.must(*step.strip("`").split(), *(["--yes"] if "erase" in step else []))
-    g.must("--endings", found, "unsafe-recover", "--repeat-endings")
+    for _ in range(2):
+        if say(g, "--endings", found, "unsafe-recover", "--repeat-endings").returncode:
+            verdict(True, "the list was not put in force")
 elif "interrupted" in sys.argv:
     wait_for("the order", begin_and_kill, 120)
     for site in "s1", "s2", "s3":

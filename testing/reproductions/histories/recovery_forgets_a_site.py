@@ -4,7 +4,7 @@ forgets the site, and it is added again. Both old keys must stay out, and the ne
 With `split`, its shard had split, and a restore must then keep the new shard's report.
 With `dates`, a read of the forgotten reports' dates must be refused. With `purge` (bug 2270), `erase --now` must destroy one.
 With `roll` or `recover` (bug 2340), that command comes before the site is added again.
-With `purge gone` (2342), the site is not added again. With `said gone`, `status` must say what that leaves."""
+With `purge gone` (2342), the site is not added again. With `said gone`, `status` and the recovery must say what that leaves."""
 
 import glob
 import os
@@ -52,7 +52,8 @@ for server in SURVIVORS:
     shutil.rmtree(group.data(server))
     os.rename(f"{group.root}/copy{server}", group.data(server))
 group.lose_the_others()
-group.recover_unsafely(group.lake)
+recovery, log = group.begin_recovery()
+group.finish_recovery(recovery, log, group.lake)
 if "roll" in sys.argv:
     group.must("root", "roll", *glob.glob(f"{group.dir}/successor/*"), "--yes")
 if "recover" in sys.argv:
@@ -65,7 +66,8 @@ if is_cured := {"roll", "recover"} & set(sys.argv):
     group.await_health = lambda: wait_for("leaders", lambda: not group.run("vehicles").returncode)
 if "said" in sys.argv:
     advice = " ".join(group.status()["advice"])
-    verdict("forgot the site of shard 5" not in advice, f"status advises {advice!r}")
+    said = advice, open(log).read()
+    verdict(any("forgot the site of shard 5" not in it for it in said), f"status and the recovery say {said}")
 if "gone" not in sys.argv:
     add_the_site()
     need(group.report("far", ["later"], patience=90), "an ack")

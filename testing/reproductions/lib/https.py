@@ -15,6 +15,13 @@ def connect(group, server, folder, timeout=10):
     return http.client.HTTPSConnection(host, int(port), context=context, timeout=timeout)
 
 
+def is_in_force(status, answer):
+    """For the outcome of a revocation, an erasure or a new key, whether or not that is safe yet."""
+    return (status, answer) == (200, {"waiting_for": []}) or (
+        status == 503 and "NotBackedUp" in answer.get("refusal", "")
+    )
+
+
 def call(group, server, folder, method, path, body=..., headers=(), timeout=10, connection=None):
     """The status and the answer, or 0 and the error if there was none."""
     link = connection or connect(group, server, folder, timeout)

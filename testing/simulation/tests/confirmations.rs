@@ -5,7 +5,7 @@ use std::time::Duration;
 use directory::{Archive, Credential, CredentialList, Identity, LogId};
 use server::{Answer, BackupDelay, Query, Refusal, Request, Summary};
 use wire::{Fingerprint, PublicKey, SessionId};
-use wrenfield_simulation::{Fault, Shape, SplitStep, StoreFault, World};
+use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World};
 
 const VAN: usize = 2;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -246,4 +246,25 @@ fn snapshots_that_lack_a_confirmed_revocation_of_a_credential_are_noticed_by_eve
         .into_iter()
         .filter_map(|it| it.1?.rolled_back);
     assert_eq!(noticed.count(), world.directory().layout.shards.len());
+}
+
+/// Bug 3147. An unsafe recovery may go on from any one voter.
+#[test]
+fn with_no_store_a_change_is_confirmed_only_once_every_voter_has_it() {
+    let mut world = World::new(31, Shape::calm(5, 1, 6));
+    world.run_until_whole(TIMEOUT);
+    let absent = world.servers()[4];
+    world.inflict(Fault::Kill(absent));
+    revoke(&mut world);
+
+    for _ in 0..30 {
+        assert_ne!(delay(&mut world), None);
+        world.run_for(Duration::from_secs(1));
+    }
+    let why = delay(&mut world).unwrap().to_string();
+    assert!(why.contains(&format!("server {absent} has yet")), "{why}");
+    assert!(summary(&mut world).revoked);
+
+    world.inflict(Fault::Restart(absent, OnDisk::Kept));
+    confirm(&mut world);
 }

@@ -1,6 +1,7 @@
 //! Gives a restored shard the endings in the operator's list, which may be later than every source, and the erasures of
 //! the groups that it abandons.
 
+use keys::GroupTime;
 use server::{
     Backup,
     state::{
@@ -14,27 +15,38 @@ use types::{Ending, Erased};
 
 use crate::{dated_erasure::dated_in, sources::Merged};
 
-/// Those of a group that has run since, as its list of endings would have them.
-pub fn erasures_in(backup: &Backup) -> Vec<Erased> {
+/// Those of a group that has run since, as its list of endings would have them, each with the position at which that group
+/// had parted from ours. A backup does not say whether one took all that its vehicle then had.
+pub fn erasures_in(backup: &Backup) -> Vec<(Erased, Option<GroupTime>)> {
     let state = State::at(&backup.checkpoint);
+    let restores = state.unknown.iter().filter(|it| !it.positions.is_empty());
     let listed = |it: &directory::Erasure| {
         let session = backup.checkpoint.sessions.get(it.session).map(decode);
-        state.as_listed(*it, session.unwrap_or_default().position.next)
+        let partings = restores.clone().map(|span| span.positions.start);
+        (
+            state.as_listed(*it, session.unwrap_or_default().position.next),
+            partings.filter(|at| *at <= it.first_asked_at()).max(),
+        )
     };
     dated_in(&state).map(listed).collect()
 }
 
 /// Nothing says which history each is of, so it is taken as a lost one's: it ends no key or report that came later.
 /// Of a group that is abandoned, only the `erasures` count.
-pub fn take_listed_endings(bases: &mut Merged, endings: &[Ending], erasures: &[Erased]) {
-    let keys = (endings.iter()).map(|it| (it.key.session, Some(it), it.erased));
-    let erasures = (erasures.iter()).map(|it| (it.erasure.session, None, Some(*it)));
+pub fn take_listed_endings(
+    bases: &mut Merged,
+    endings: &[Ending],
+    erasures: &[(Erased, Option<GroupTime>)],
+) {
+    let keys = (endings.iter()).map(|it| (it.key.session, Some(it), it.erased, None));
+    let erasures =
+        (erasures.iter()).map(|&(it, parted)| (it.erasure.session, None, Some(it), parted));
     let all = Vec::from_iter(keys.chain(erasures));
     let mut later_stages = Vec::<crate::Stage>::new();
     // A child's id is above its parent's, and it has the last word on its sessions' keys.
     for (base, refill) in bases.values_mut().rev().filter(|_| !all.is_empty()) {
         let ours = State::at(&base.checkpoint);
-        for &(id, ending, erased) in all.iter().filter(|it| ours.stage.has_had(it.0)) {
+        for &(id, ending, erased, parted) in all.iter().filter(|it| ours.stage.has_had(it.0)) {
             let session = base
                 .checkpoint
                 .sessions
@@ -59,10 +71,9 @@ pub fn take_listed_endings(bases: &mut Merged, endings: &[Ending], erasures: &[E
                 is_whole,
             }) = erased.filter(|_| is_lacking)
             {
-                let reach = if is_whole {
-                    Reach::All
-                } else {
-                    Reach::OnlyItsNumbers
+                let reach = match is_whole {
+                    true => Reach::All,
+                    false => parted.map_or(Reach::OnlyItsNumbers, Reach::AllIfWholeAt),
                 };
                 if let Some(foreign) = ForeignErasure::new(erasure, date, reach, &ours) {
                     refill

@@ -45,7 +45,7 @@ pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport, Check,
-    Cursor, Departure, Dropped, Ending, ErasureStatus, FeedPage, Gap, GroupStatus, Health,
+    Cursor, Departure, Dropped, Ending, Erased, ErasureStatus, FeedPage, Gap, GroupStatus, Health,
     HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed,
     Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
     WorkshopRefusal,

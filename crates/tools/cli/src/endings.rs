@@ -7,8 +7,7 @@ use std::{
 
 use api::{Client, Ending, ListedEndings, Progress, PublicDirectory, endings::Entry};
 use authority::EndingList;
-use directory::{Erasure, GroupVersion, Layout, LogId, Phase};
-use keys::GroupTime;
+use directory::{GroupVersion, Layout, LogId, Phase};
 use wire::{SessionId, ShardId};
 
 use crate::{group::Group, text};
@@ -27,12 +26,8 @@ pub fn note(group: &mut Group, sessions: &BTreeSet<SessionId>) -> anyhow::Result
         .map(|&it| group.ask(|server| server.ending_of(it)));
     let added = (endings.collect::<Result<Vec<_>, _>>())
         .and_then(|it| Ok(list.add(&Entry::sign_all(&it, &signer)?)?));
-    // One that is only blocked, for a site that is yet to be added, has no shard to ask.
-    let lacks_a_store = |&it: &SessionId| {
-        seen.archive.is_none() || seen.layout.shard_of(it).is_some() && !has_a_store(&seen, it)
-    };
     match added {
-        Err(error) if sessions.iter().any(lacks_a_store) => anyhow::bail!(
+        Err(error) if sessions.iter().any(|it| lacks_a_store(&seen, *it)) => anyhow::bail!(
             "{error:#}. No archive has it, so an unsafe recovery would need that list. Give another file as \
              --endings, or /dev/null to do without"
         ),
@@ -43,6 +38,11 @@ pub fn note(group: &mut Group, sessions: &BTreeSet<SessionId>) -> anyhow::Result
         }
         Ok(()) => Ok(Some(list.file)),
     }
+}
+
+/// One that is only blocked, for a site that is yet to be added, has no shard to ask.
+pub fn lacks_a_store(seen: &PublicDirectory, session: SessionId) -> bool {
+    seen.archive.is_none() || seen.layout.shard_of(session).is_some() && !has_a_store(seen, session)
 }
 
 /// Whether its shard makes backups. A region may have no store, though others do.
@@ -71,72 +71,6 @@ pub fn shards_concerned(
         .filter(has_any)
         .map(|it| *it.0)
         .collect()
-}
-
-/// Fails, and names them, if the group lacks any of those that no shard takes: those from before its `recovery`th unsafe
-/// recovery, whose numbers have been given out again, and those of a shard that is given up.
-pub fn check_the_rest(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Result<()> {
-    let (layout, mut steps) = (group.ask(Client::directory)?.layout, BTreeSet::new());
-    let mut in_doubt = BTreeSet::new();
-    for listed in endings {
-        let (key, session) = (&listed.key, listed.key.session);
-        let Some(shard) = layout.shard_of(session) else {
-            continue;
-        };
-        let is_given_up = layout.has_given_up(LogId::Shard(shard));
-        if listed.recovery >= recovery && !is_given_up {
-            continue;
-        }
-        let now = group.ask(|server| server.ending_of(session))?;
-        let name = (key.name.as_ref()).map_or_else(|| session.to_string(), |it| it.to_string());
-        let is_served = !is_given_up && !now.key.revoked;
-        let has_that_key =
-            (now.key.key_serial, now.key.public_key) == (key.key_serial, key.public_key);
-        if is_served && now.key.key_serial < key.key_serial {
-            steps.insert(format!("`enroll {name} --replace`"));
-        } else if is_served && key.revoked && has_that_key {
-            steps.insert(format!("`revoke {name}`"));
-        }
-        let asked_at = |it: &Ending| it.erased.map(|it| it.erasure.first_asked_at());
-        if asked_at(&now) < asked_at(listed) {
-            steps.insert(format!("`erase {name}`"));
-        } else if (is_given_up || now.recovery != listed.recovery) && may_hide(&now, listed) {
-            in_doubt.insert(format!("`erase {name}`"));
-        }
-    }
-    let mut faults = Vec::new();
-    if !steps.is_empty() {
-        faults.push(format!(
-            "some endings in the list are NOT in force, since an earlier recovery lacked them or their shard is given up. \
-             Repeat {}, which will also end what has come since",
-            text::list(&steps)
-        ));
-    }
-    if !in_doubt.is_empty() {
-        faults.push(format!(
-            "some erasures in the list may not be in force, since a later one that takes less hides them. See what those \
-             vehicles have left, and if need be repeat {}, which will also erase what has come since",
-            text::list(&in_doubt)
-        ));
-    }
-    anyhow::ensure!(
-        faults.is_empty(),
-        "the recovery is done, but {}",
-        faults.join(". Also, ")
-    );
-    Ok(())
-}
-
-/// A shard tells only of its latest erasure. One that came later, and was for only a part, says nothing of the rest.
-fn may_hide(now: &Ending, listed: &Ending) -> bool {
-    let Some((now, listed)) = now.erased.zip(listed.erased) else {
-        return false;
-    };
-    let (later, listed) = (now.erasure, listed.erasure);
-    let is_for_all = now.is_whole || later.asked.all_before > GroupTime(0);
-    let takes_less = later.below.max(later.asked.below) < listed.below
-        || later.mail_before.max(Erasure::NO_MAIL_ANEW) < listed.mail_before;
-    later.first_asked_at() > listed.first_asked_at() && !is_for_all && takes_less
 }
 
 /// What each waiting shard has yet to be given.

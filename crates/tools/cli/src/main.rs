@@ -17,6 +17,7 @@ mod endings;
 mod escape;
 mod group;
 mod harm;
+mod late_endings;
 mod local;
 mod logging;
 mod losses;

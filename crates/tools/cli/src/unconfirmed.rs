@@ -11,7 +11,7 @@ use api::{BackupDelay, Client, Progress, Refusal};
 use directory::CredentialList;
 use wire::SessionId;
 
-use crate::group::Group;
+use crate::{endings, group::Group};
 
 /// Three times the longest rest between a shard's backups.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,11 +81,15 @@ impl Unconfirmed {
         &self,
         server: &Client,
         session: SessionId,
+        is_listed: bool,
     ) -> Result<Option<BackupDelay>, api::Error> {
         // A server that has yet to hear of the block would not have the shard wait for it.
         let name = SessionId::new(wire::Prefix(0), session.0).0;
         if self.are_blocked && !server.directory()?.blocked_names.contains(name) {
             return Ok(Some(BackupDelay::Unanswered));
+        } else if is_listed && endings::lacks_a_store(&server.directory()?, session) {
+            // The list outlasts every voter, so none is waited for.
+            return Ok(None);
         }
         delay_in(server.without_awaiting_backups().confirm(session))
     }
@@ -109,11 +113,14 @@ impl Unconfirmed {
         change: &str,
         next_step: &str,
     ) -> anyhow::Result<()> {
-        if let Err(why) = crate::endings::note(group, &self.changed) {
-            bail!("{change} is in force, but is not on record here: {why}. {next_step}");
-        }
+        let is_listed = match endings::note(group, &self.changed) {
+            Ok(list) => list.is_some(),
+            Err(why) => {
+                bail!("{change} is in force, but is not on record here: {why}. {next_step}")
+            }
+        };
         self.sessions.iter().try_for_each(|&session| {
-            let delay = || group.ask(|server| self.delay(server, session));
+            let delay = || group.ask(|server| self.delay(server, session, is_listed));
             await_store(timeout, delay, change, next_step)
         })
     }

@@ -248,10 +248,12 @@ fn plan_as_listed(
                 session,
                 is_blocked,
             };
-            match directory.archive {
-                Some(_) => Ok((call, with_history_of(session)?)),
+            match directory.archive.is_some()
+                || directory.group_version() >= directory::GroupVersion::V4
+            {
+                true => Ok((call, with_history_of(session)?)),
                 // Its leader may know of one.
-                None => to_shard(session, call),
+                false => to_shard(session, call),
             }
         }
         Request::ConfirmCredentials(list) => to_all_history(Call::ConfirmCredentials(list)),

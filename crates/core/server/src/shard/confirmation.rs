@@ -2,8 +2,10 @@
 //!
 //! They would once the store has a later footprint, so that the returned shard serves nobody, and a backup with them,
 //! from which `restore` repeats them. Snapshots may be from before a split, so each ancestor needs both from after it closed.
+//!
+//! A shard that has no store cannot promise that. It waits for all of its voters, so that no unsafe recovery undoes them.
 
-use directory::{CredentialList, Directory};
+use directory::{CredentialList, Directory, GroupVersion, ServerId};
 use replication::Replica;
 use types::BackupDelay;
 use wire::{Prefix, SessionId};
@@ -53,7 +55,7 @@ impl Shard {
                 }
             }
         }
-        if let Some(delay) = self.backup_delay(awaited, cx) {
+        if let Some(delay) = self.backup_delay(awaited, replica, cx) {
             if matches!(delay, BackupDelay::UnderWay(_)) {
                 self.backups.on_awaited();
             }
@@ -69,9 +71,28 @@ impl Shard {
         }
     }
 
-    fn backup_delay(&self, awaited: &Awaited, cx: &Context) -> Option<BackupDelay> {
+    fn backup_delay(
+        &self,
+        awaited: &Awaited,
+        replica: &Replica,
+        cx: &Context,
+    ) -> Option<BackupDelay> {
         let directory = cx.directory();
-        if directory.store_of(cx.me).is_none() || self.is_stored(awaited, cx) == Some(true) {
+        if directory.store_of(cx.me).is_none() {
+            // Records of credentials are in the authority's folder, from which a recovery publishes them again.
+            let must_wait = matches!(awaited, Awaited::Session { .. })
+                && directory.group_version() >= GroupVersion::V4;
+            let behind = self
+                .voter_without_endings(replica, cx)
+                .filter(|_| must_wait);
+            return behind.map(|server| {
+                let why = format!(
+                    "it has no archive, and server {server} has yet to save the change; an admin's `wrenfield confirm` \
+                     does without that server"
+                );
+                BackupDelay::Failed(self.id, why)
+            });
+        } else if self.is_stored(awaited, cx) == Some(true) {
             return None;
         }
         let obstacle = (self.backups.obstacle.as_ref()).or(self.footprints.obstacle.as_ref());
@@ -80,6 +101,13 @@ impl Shard {
             Some(why) => BackupDelay::Failed(self.id, why),
             None => BackupDelay::UnderWay(self.id),
         })
+    }
+
+    fn voter_without_endings(&self, replica: &Replica, cx: &Context) -> Option<ServerId> {
+        let status = replica.status(cx.now);
+        let behind = (status.followers.iter()).filter(|it| it.acked < self.endings_until);
+        (behind.map(|it| it.server))
+            .find(|it| status.voters.contains(it) || status.outgoing.contains(it))
     }
 
     fn is_stored(&self, awaited: &Awaited, cx: &Context) -> Option<bool> {

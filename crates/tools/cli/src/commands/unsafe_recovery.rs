@@ -17,7 +17,8 @@ use crate::{
     consent::Consent,
     endings::{self, Delivery},
     group::{Group, PROBE_TIMEOUT, Target, find_server},
-    overview::reports_in,
+    late_endings,
+    overview::{self, reports_in},
     survey, text,
 };
 
@@ -42,7 +43,8 @@ pub struct UnsafeRecovery {
     // journal/losing-three-replicas.md.
     #[arg(long, conflicts_with = "servers")]
     history: bool,
-    /// Abandon nothing, but give the list of endings to the shards that an interrupted run has left waiting for it
+    /// Abandon nothing, but give the list of endings to the shards that an interrupted run has left waiting for it, and
+    /// repeat its endings that an earlier recovery lacked
     // It ends a recovery whose command was stopped too soon. Off by default, since a run that is not stopped does that
     // itself. Turn it on when `status` says so. See journal/one-list-of-endings.md.
     #[arg(long, conflicts_with_all = ["servers", "history"])]
@@ -78,11 +80,7 @@ impl UnsafeRecovery {
             let mut delivery = Delivery::new(&paths.endings(), &listed, &seen.layout)?;
             group.finish(|server| delivery.advance(server))?;
             println!("no shard is waiting for the list of endings");
-            return endings::check_the_rest(
-                &mut group,
-                &listed,
-                seen.layout.unsafe_recoveries.count,
-            );
+            return late_endings::repeat(&mut group, &listed, seen.layout.unsafe_recoveries.count);
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
@@ -239,7 +237,12 @@ impl UnsafeRecovery {
         })?;
         println!("every replica that they held has been rebuilt elsewhere");
         list_lost_history(&mut group)?;
-        endings::check_the_rest(
+        // No server knows of such a site, so `status` can say this only beside the authority's folder.
+        let untended = overview::untended(paths, &group.ask(api::Client::status)?);
+        if let Some(advice) = overview::about_untended_objects(&untended) {
+            eprintln!("warning: {advice}");
+        }
+        late_endings::repeat(
             &mut group,
             &listed,
             directory.layout.unsafe_recoveries.count,

@@ -34,7 +34,7 @@ impl Overview {
         }));
         advice.extend(self.about_unlisted_replicas());
         advice.extend(self.about_erasures());
-        advice.extend(self.about_untended_objects());
+        advice.extend(super::about_untended_objects(&self.untended));
         advice.extend(super::upgrade_steps(&self.upgrade));
         let mut said = BTreeSet::new();
         advice.retain(|line| said.insert(line.clone()));

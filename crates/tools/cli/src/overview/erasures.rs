@@ -12,10 +12,7 @@ use crate::{group::Group, text};
 const MAX_SHARDS_SHOWN: usize = 8;
 
 /// `status` must work without the authority's folder, which is often offline.
-pub(super) fn untended(
-    paths: &authority::Paths,
-    status: &api::GroupStatus,
-) -> Vec<directory::LogId> {
+pub fn untended(paths: &authority::Paths, status: &api::GroupStatus) -> Vec<directory::LogId> {
     let forgotten =
         (status.archive.as_ref()).and_then(|_| paths.forgotten_roots(&status.layout).ok());
     forgotten
@@ -25,18 +22,18 @@ pub(super) fn untended(
         .collect()
 }
 
+pub fn about_untended_objects(untended: &[directory::LogId]) -> Option<String> {
+    (!untended.is_empty()).then(|| {
+        format!(
+            "An unsafe recovery forgot the site of {}. Whatever that had archived is neither purged nor expired until \
+             you `wrenfield add` the site again.",
+            text::logs(untended)
+        )
+    })
+}
+
 impl Overview {
     /// The longest waits come first.
-    pub(super) fn about_untended_objects(&self) -> Option<String> {
-        (!self.untended.is_empty()).then(|| {
-            format!(
-                "An unsafe recovery forgot the site of {}. Whatever that had archived is neither purged nor expired until \
-                 you `wrenfield add` the site again.",
-                text::logs(&self.untended)
-            )
-        })
-    }
-
     pub(super) fn about_erasures(&self) -> Vec<String> {
         let mut shards = Vec::from_iter(self.shards.iter().filter(|it| {
             let erasures = &it.history.erasures;

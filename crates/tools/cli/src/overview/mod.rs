@@ -31,7 +31,13 @@ use health::{Assessment, Claim, Condition, Doubt, Outside, Role, Roles};
 use serde::Serialize;
 use wire::{Epoch, ShardId};
 
-pub use self::{advice::ailment, coverage::Coverage, history::reports_in, upgrade::upgrade_steps};
+pub use self::{
+    advice::ailment,
+    coverage::Coverage,
+    erasures::{about_untended_objects, untended},
+    history::reports_in,
+    upgrade::upgrade_steps,
+};
 use crate::{
     group::{Group, PROBE_TIMEOUT, router_control},
     local::Pids,
@@ -276,7 +282,7 @@ impl Overview {
             date_skew_ms,
             cramped_regions: cramped_regions(&status),
             unpurged: erasures::unpurged(group, &status),
-            untended: erasures::untended(paths, &status),
+            untended: untended(paths, &status),
             archive: archive::Archive::new(&status, &servers),
             doubt_about_missing_objects: crate::archiving::doubt_about_missing_objects(
                 group, &status,

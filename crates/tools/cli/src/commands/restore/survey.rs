@@ -155,7 +155,8 @@ impl<'a> Survey<'a> {
         for id in BTreeSet::from_iter(later.iter().map(|it| it.0).chain(old.restored_as(group))) {
             abandoned.extend(listed(id)?);
         }
-        let mut erasures = Vec::from_iter(abandoned.iter().filter_map(|it| it.erased));
+        let mut erasures =
+            Vec::from_iter(abandoned.iter().filter_map(|it| Some((it.erased?, None))));
         for backup in super::later::backups_of(&later, &tags.roots) {
             erasures.extend(restore::erasures_in(&backup));
         }
