@@ -491,22 +491,30 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         };
         // An empty opening packet may have overtaken one that has the report, and that can still be saved.
         let is_in_doubt = urgent.is_in_doubt && urgent.opens_at == Some(position) && has_urgent;
-        let lost = match has_urgent.then(|| urgent.outbox.examine(0, |_| ())) {
-            None | Some(Ok(Reading::Found(()))) => 0,
+        let is_lost = match has_urgent.then(|| urgent.outbox.examine(0, |_| ())) {
+            None | Some(Ok(Reading::Found(()))) => false,
             Some(Err(unknown)) if urgent.patience != Patience::Spent => return Err(unknown),
             Some(_) if is_in_doubt => return Ok(None),
             Some(Err(_)) => {
                 urgent.set_aside_until = Some(now + SET_ASIDE_FOR);
-                0
+                false
             }
-            Some(Ok(Reading::Lost)) => {
-                // The next must not inherit its place.
-                let next = Note::Waiting(Waiting::UNSENT.followed_from(newer_from));
-                urgent.outbox.release(0, next.into())?;
-                urgent.outbox.discard_holes()?
-            }
+            Some(Ok(Reading::Lost)) => true,
         };
-        urgent.is_in_doubt = is_in_doubt;
+        if !is_lost {
+            urgent.is_in_doubt = is_in_doubt;
+            return Ok(Some(0));
+        }
+        // Its hole may be all that would account for `position` after a boot, if the other outbox could not store that.
+        self.store_footnote(position);
+        let Some(urgent) = self.urgent_mut() else {
+            return Ok(Some(0));
+        };
+        // The next must not inherit its place.
+        let next = Note::Waiting(Waiting::UNSENT.followed_from(newer_from));
+        urgent.outbox.release(0, next.into())?;
+        let lost = urgent.outbox.discard_holes()?;
+        urgent.is_in_doubt = false;
         Ok(Some(lost))
     }
 }
