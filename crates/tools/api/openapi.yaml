@@ -455,7 +455,7 @@ paths:
             a restore says only what it lacks, and `/v1/status` says why.
           content:
             application/json:
-              schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, catching_up, stopping, removed, draining, slow_network, slow_disk, slow_cpu, not_finalised] }
+              schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, catching_up, stopping, removed, draining, slow_network, slow_disk, slow_cpu, not_finalised, cannot_reply] }
         default: { $ref: "#/components/responses/Problem" }
 
   /metrics:

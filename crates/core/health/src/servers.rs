@@ -103,7 +103,7 @@ pub fn can_receive(health: Health) -> bool {
         Health::Healthy | Health::CatchingUp | Health::Draining => true,
         Health::SlowNetwork | Health::SlowDisk | Health::SlowCpu => true,
         Health::NoTime | Health::NoKeys | Health::NoNonces | Health::NotFinalised => false,
-        Health::CutOff | Health::Stopping | Health::Removed => false,
+        Health::CutOff | Health::Stopping | Health::Removed | Health::CannotReply => false,
     }
 }
 

@@ -39,6 +39,8 @@ pub enum Health {
     SlowCpu,
     /// Its disk or its founding file is of group version 1 or 2, and it has yet to hear that the upgrade is finalised.
     NotFinalised,
+    /// Its kernel refuses every reply to vehicles, in IPv4 or in IPv6. Before group version 4 this is [`Self::SlowNetwork`].
+    CannotReply,
 }
 
 /// What makes a server slow.

@@ -374,6 +374,7 @@ impl<'p> Service<'p> {
             self.server.on_connecting(now, peer);
         }
         self.process.vehicles.send(replies);
+        (self.server).set_cannot_reply(self.process.vehicles.cannot_reply());
 
         for job in jobs.drain(..) {
             self.storage.submit(job);

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
     time::Duration,
 };
@@ -64,6 +64,8 @@ pub struct Sent {
     /// Refused by the kernel: its buffer was full, or the destination had no route.
     pub dropped: usize,
 }
+
+type Refused<'a> = dyn FnMut(SocketAddr, Option<IpAddr>, &[u8]) + 'a;
 
 #[derive(Debug)]
 pub struct Socket {
@@ -165,17 +167,23 @@ impl Socket {
     /// Sends and empties `outgoing`. What the kernel refuses is dropped, as the network might have
     /// done, so one bad destination never holds up the others.
     pub fn send(&self, outgoing: &mut Outgoing) -> Sent {
+        self.send_and_note(outgoing, &mut |_, _, _| {})
+    }
+
+    /// [`Self::send`], which also gives `refused` each datagram that was dropped for anything but a full buffer, with its
+    /// destination and its source.
+    pub fn send_and_note(&self, outgoing: &mut Outgoing, refused: &mut Refused<'_>) -> Sent {
         if self.gso && outgoing.len() > 1 {
             outgoing.coalesce();
         }
         let mut sent = Sent::default();
-        self.send_all(&outgoing.transmits, &outgoing.bytes, &mut sent);
+        self.send_all(&outgoing.transmits, &outgoing.bytes, &mut sent, refused);
         outgoing.transmits.clear();
         outgoing.bytes.clear();
         sent
     }
 
-    fn send_all(&self, mut transmits: &[Transmit], bytes: &[u8], sent: &mut Sent) {
+    fn send_all(&self, mut transmits: &[Transmit], bytes: &[u8], sent: &mut Sent, refused: &mut Refused<'_>) {
         let datagrams =
             |transmits: &[Transmit]| transmits.iter().map(|it| it.datagrams).sum::<usize>();
         while let [first, rest @ ..] = transmits {
@@ -194,11 +202,12 @@ impl Socket {
                 }
                 // Some network devices cannot do GSO.
                 Err(_) if first.datagrams > 1 => {
-                    self.send_all(&first.uncoupled(), bytes, sent);
+                    self.send_all(&first.uncoupled(), bytes, sent, refused);
                     rest
                 }
                 Err(_) => {
                     sent.dropped += 1;
+                    refused(first.to, first.from, &bytes[first.bytes.clone()]);
                     rest
                 }
             };

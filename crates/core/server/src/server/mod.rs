@@ -84,6 +84,7 @@ pub struct Server {
     wall: Option<(Duration, Duration)>,
     disk: Option<DiskUsage>,
     can_use_archive: bool,
+    cannot_reply: bool,
     has_claimed_disk: bool,
     past: histories::Past,
     migration: migration::Migration,
@@ -146,6 +147,7 @@ impl Server {
             wall: None,
             disk: None,
             can_use_archive: true,
+            cannot_reply: false,
             has_claimed_disk: false,
             past,
             migration: Default::default(),
@@ -230,6 +232,11 @@ impl Server {
     /// Takes a fresh reading of all the bytes of history that this server has copied to or from peers, or uploaded.
     pub fn on_bytes_copied(&mut self, bytes: u64) {
         self.slow.checks.copied_bytes = bytes;
+    }
+
+    /// Takes whether its machine refuses to send its replies to vehicles.
+    pub fn set_cannot_reply(&mut self, cannot_reply: bool) {
+        self.cannot_reply = cannot_reply;
     }
 
     /// Whether much of what it has lately sent was on credit.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use directory::{Directory, LogId};
+use directory::{Directory, GroupVersion, LogId};
 use keys::{GroupTime, WallTime};
 
 use super::Server;
@@ -16,6 +16,12 @@ impl Server {
         match (health, self.slowness()) {
             _ if self.stopping.is_some() => Health::Stopping,
             _ if self.awaits_migration() && health != Health::Removed => Health::NotFinalised,
+            (Health::Healthy | Health::CatchingUp, _) if self.cannot_reply => {
+                match self.directory().group_version() >= GroupVersion::V4 {
+                    true => Health::CannotReply,
+                    false => Health::SlowNetwork,
+                }
+            }
             (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
                 if self.slow.may_leave_routes =>
             {

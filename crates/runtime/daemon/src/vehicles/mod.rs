@@ -10,6 +10,7 @@
 mod helper;
 mod inbound;
 mod outbound;
+mod refusals;
 mod self_probe;
 
 use std::{
@@ -184,6 +185,10 @@ impl VehicleSocket {
         clock::now() < self.unrouted_until
     }
 
+    pub fn cannot_reply(&self) -> bool {
+        self.outbound.cannot_reply()
+    }
+
     /// Empties `replies`.
     pub fn send(&mut self, replies: &mut Replies) {
         self.outbound.send(replies);
@@ -257,6 +262,34 @@ mod tests {
         wait_and_turn(&mut vehicles, true);
 
         assert_eq!(answer(&vehicle), (b"ack".to_vec(), anycast));
+    }
+
+    /// The kernel refuses a broadcast from a socket that has not asked for those.
+    #[test]
+    fn a_server_cannot_reply_while_its_kernel_refuses_all_but_the_answers_to_its_own_probes() {
+        let (mut vehicles, _poll) = bind("127.0.0.1:0", None);
+        let (asker, server) = (sender("127.0.0.1"), vehicles.socket.local_addr());
+        let reply_to = |vehicles: &mut VehicleSocket, vehicle: &str| {
+            let (vehicle, mut replies) = (vehicle.parse().unwrap(), Replies::default());
+            replies.push(ReturnPath { vehicle, to: server, router: None }, b"ack");
+            vehicles.send(&mut replies);
+        };
+
+        let began = clock::now();
+        while clock::now() < began + 2 * refusals::LASTING {
+            reply_to(&mut vehicles, "127.0.0.1:0");
+            assert!(!vehicles.cannot_reply(), "a forged port counted");
+        }
+        while !vehicles.cannot_reply() {
+            assert!(clock::now() < began + TIMEOUT, "it took no notice");
+            reply_to(&mut vehicles, "127.255.255.255:9");
+            asker.send_to(&QUESTION, server).unwrap();
+            wait_and_turn(&mut vehicles, true);
+            assert_eq!(answer(&asker).0, b"healthy");
+        }
+
+        reply_to(&mut vehicles, &asker.local_addr().unwrap().to_string());
+        assert!(!vehicles.cannot_reply());
     }
 
     #[test]

@@ -4,24 +4,30 @@ use std::{
     io, mem,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use server::{Replies, ReturnPath};
 use udp::{Outgoing, Sent, proxy::Header};
 
-use super::{WORTH_A_THREAD, helper::Helper};
+use super::{WORTH_A_THREAD, helper::Helper, refusals::{Outcome, Refusals, Reply, family_of}};
+use crate::clock;
 
 /// One being sent and one waiting. Beyond that the loop sends for itself, which makes it late, and so sheds load.
 const MAX_BATCHES_OUT: usize = 2;
 
 pub struct Outbound {
     own: Sink,
-    sender: Helper<(Replies, Sent)>,
+    sender: Helper<(Replies, Report)>,
     /// The batches that the sender does not have.
     spare: Vec<Replies>,
     /// In all, apart from batches that the sender still has.
     pub sent: Sent,
+    refusals: [Refusals; 2],
 }
+
+/// What became of a batch: in all, and in each address family.
+type Report = (Sent, [Outcome; 2]);
 
 /// One thread's access to the socket.
 struct Sink {
@@ -36,12 +42,13 @@ impl Outbound {
             outgoing: Outgoing::default(),
         };
         let mut theirs = sink();
-        let send = move |(replies, sent): &mut (Replies, Sent)| *sent = theirs.send(replies);
+        let send = move |(replies, sent): &mut (Replies, Report)| *sent = theirs.send(replies);
         Ok(Self {
             own: sink(),
             sender: Helper::start("udp-out", send, || {})?,
             spare: (0..MAX_BATCHES_OUT).map(|_| Replies::default()).collect(),
             sent: Sent::default(),
+            refusals: Default::default(),
         })
     }
 
@@ -52,37 +59,58 @@ impl Outbound {
 
     /// Empties `replies`.
     pub fn send(&mut self, replies: &mut Replies) {
+        let now = clock::now();
+        // By themselves, since an answer that reaches this machine shows nothing of the way to vehicles.
+        let answers = self.own.socket.send(&mut self.own.outgoing);
+        self.count((answers, Default::default()), now);
         while let Some((emptied, sent)) = self.sender.take() {
             self.spare.push(emptied);
-            self.count(sent);
+            self.count(sent, now);
         }
         if replies.len() >= WORTH_A_THREAD
             && let Some(empty) = self.spare.pop()
         {
             self.sender
-                .give((mem::replace(replies, empty), Sent::default()));
+                .give((mem::replace(replies, empty), Report::default()));
         }
         let sent = self.own.send(replies);
-        self.count(sent);
+        self.count(sent, now);
+        for refusals in &mut self.refusals {
+            refusals.retry(now, |reply| self.own.send_one(reply));
+        }
     }
 
-    fn count(&mut self, sent: Sent) {
+    /// Whether the kernel refuses every reply in some address family.
+    pub fn cannot_reply(&self) -> bool {
+        self.refusals.iter().any(Refusals::are_total)
+    }
+
+    fn count(&mut self, (sent, outcomes): Report, now: Duration) {
+        for (refusals, outcome) in self.refusals.iter_mut().zip(outcomes) {
+            refusals.note(outcome, now);
+        }
         self.sent.datagrams += sent.datagrams;
         self.sent.dropped += sent.dropped;
     }
 }
 
 impl Sink {
+    fn send_one(&mut self, reply: &Reply) -> bool {
+        self.outgoing.push(reply.to, reply.from, &[&reply.bytes]);
+        self.socket.send(&mut self.outgoing).dropped == 0
+    }
+
     /// Each reply leaves from the address that the vehicle wrote to, or its NAT would drop it.
-    fn send(&mut self, replies: &mut Replies) -> Sent {
+    fn send(&mut self, replies: &mut Replies) -> Report {
         let local = self.socket.local_addr();
+        let (mut unrefused, mut outcomes) = ([0_usize; 2], <[Outcome; 2]>::default());
         replies.seal(
             |ReturnPath {
                  vehicle,
                  to,
                  router,
              },
-             datagram| match router {
+             datagram| { unrefused[family_of(router.unwrap_or(vehicle))] += 1; match router {
                 Some(router) => {
                     let header = Header {
                         source: to,
@@ -95,8 +123,19 @@ impl Sink {
                     let from = (to != local).then_some(to.ip());
                     self.outgoing.push(vehicle, from, &[datagram]);
                 }
-            },
+            }},
         );
-        self.socket.send(&mut self.outgoing)
+        let sent = self.socket.send_and_note(&mut self.outgoing, &mut |to, from, bytes| {
+            unrefused[family_of(to)] -= 1;
+            // Anyone can send from this port, which no machine can answer.
+            if to.port() != 0 {
+                let refused = &mut outcomes[family_of(to)].refused;
+                refused.get_or_insert_with(|| Reply { to, from, bytes: bytes.into() });
+            }
+        });
+        for (outcome, count) in outcomes.iter_mut().zip(unrefused) {
+            outcome.has_any_left = count > 0;
+        }
+        (sent, outcomes)
     }
 }

@@ -545,6 +545,9 @@ pub fn ailment(health: Health) -> Option<&'static str> {
         Health::NotFinalised => {
             "has a disk or a founding file from release 0.1.0 or 0.2.0, and does nothing until it hears of `wrenfield upgrade --finalise`"
         }
+        Health::CannotReply => {
+            "cannot send replies to vehicles, since its kernel refuses them; check its routes and its firewall, for IPv4 and IPv6"
+        }
         Health::Stopping => "is stopping",
         Health::Draining => "is draining",
         Health::Removed => "has been removed, and can be stopped",

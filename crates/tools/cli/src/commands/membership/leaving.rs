@@ -303,11 +303,11 @@ impl Remove {
 
 /// Whether it is fit to be drained. Any other is taken to be dead.
 fn can_hand_over(group: &Group, id: ServerId, member: &Member) -> bool {
-    use Health::{CatchingUp, Draining, Healthy, SlowCpu, SlowDisk, SlowNetwork};
+    use Health::{CannotReply, CatchingUp, Draining, Healthy, SlowCpu, SlowDisk, SlowNetwork};
     group.is_running(id, member)
         && matches!(
             group.at(member).with_timeout(PROBE_TIMEOUT).health(),
-            Ok(Healthy | CatchingUp | Draining | SlowNetwork | SlowDisk | SlowCpu)
+            Ok(Healthy | CatchingUp | Draining | SlowNetwork | SlowDisk | SlowCpu | CannotReply)
         )
 }
 
