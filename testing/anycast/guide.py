@@ -20,6 +20,7 @@ ADDRESSES = {family: prefix.partition("/")[0] for family, prefix in PREFIXES.ite
 # Each site's name, its servers' AS and its router's.
 SITES = re.findall(r"site (\w+) .*\nbgp as (\d+) .* as (\d+)", MACHINES)
 HOSTS = re.findall(r"^server (\S+)", MACHINES, re.MULTILINE)
-UNIT = dict(
-    re.findall(r"^(\w+)=(.*)", (ROOT / "deploy/wrenfield-announce.service").read_text(), re.MULTILINE)
+UNIT, BIRD_UNIT = (
+    dict(re.findall(r"^(\w+)=(.*)", (ROOT / "deploy" / name).read_text(), re.MULTILINE))
+    for name in ("wrenfield-announce.service", "bird-priority.conf")
 )

@@ -4,10 +4,17 @@ import ipaddress
 import json
 import re
 import subprocess
+import threading
+import time
 
 import guide
 
 CARRIER_AS = 64500
+# What the guide has systemd do for BIRD.
+PRIORITY = ["chrt", f"--{guide.BIRD_UNIT['CPUSchedulingPolicy']}", guide.BIRD_UNIT["CPUSchedulingPriority"]]
+if subprocess.run([*PRIORITY, "true"]).returncode:
+    print("skipped BIRD's real-time priority, which is not allowed here")
+    PRIORITY = []
 
 
 def shell(script, enter=(), **options):
@@ -41,7 +48,7 @@ class Host:
             return subprocess.Popen([*self.enter, *command], stdout=log, stderr=log, **options)
 
     def start_bird(self):
-        self.bird = self.spawn("bird", ["bird", "-f", "-c", self.bird_file])
+        self.bird = self.spawn("bird", [*PRIORITY, "bird", "-f", "-c", self.bird_file])
 
 
 class Router(Host):
@@ -49,6 +56,16 @@ class Router(Host):
         super().__init__(name, logs)
         self.set("ipv?/conf/all/forwarding", 1)
         self.set("ipv?/fib_multipath_hash_policy", 1)
+        # When the kernel's routes to the anycast addresses changed.
+        self.changes = []
+        threading.Thread(target=self._note_changes, daemon=True).start()
+
+    def _note_changes(self):
+        prefixes = [str(ipaddress.ip_interface(it).network) for it in guide.PREFIXES.values()]
+        monitor = subprocess.Popen([*self.enter, "ip", "monitor", "route"], stdout=subprocess.PIPE, text=True)
+        for line in monitor.stdout:
+            if any(it in line for it in prefixes):
+                self.changes.append(time.monotonic())
 
     def next_hops(self, family):
         prefix = ipaddress.ip_interface(guide.PREFIXES[family]).network

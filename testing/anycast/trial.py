@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import statistics
+import subprocess
 import time
 import traceback
 from collections import defaultdict
@@ -84,7 +85,9 @@ class Trial(Watch):
             lambda: not any(self.group.reached(family) & servers for family in guide.ADDRESSES),
             every_s=0.02,
         )
-        self.times[kind].append(time.monotonic() - began)
+        # Asking the routers takes longer than some faults do.
+        routers = {self.carrier, *(server.site for server in servers)}
+        self.times[kind].append(max(at for it in routers for at in [began, *it.changes]) - began)
         self.expect_routes(self.all - servers, f"after {kind}")
         self.expect_announced(servers, route, f"after {kind}")
         self.expect_progress(f"after {kind}")
@@ -132,6 +135,9 @@ class Trial(Watch):
         self.kill("a killed process", first)
         self.fault("a stopped process", second, signalling(signal.SIGTERM), start_again)
         self.fault("a paused process", third, signalling(signal.SIGSTOP), signalling(signal.SIGCONT))
+        (paused,) = third
+        log = (self.group.logs / f"{paused}.announce.log").read_text()
+        self.tried("service", '"pulse":"Stopped"' in log, "an announcer misses a paused server's beats")
         self.fault("a dead machine", fourth, lambda it: it.unplug(), lambda it: it.plug_in())
         self.cut_off("a cut-off server", fifth)
         # The first shares its AS numbers with another site, and the last does not.
@@ -239,9 +245,42 @@ class Trial(Watch):
             self.routes_leave_each_fault()
         for kind, times in self.times.items():
             print(
-                f"Routes left {kind} in {statistics.median(times):.2f} s at the median, "
-                f"and {max(times):.2f} s at most"
+                f"Routes left {kind} in {1000 * statistics.median(times):.0f} ms at the median, "
+                f"and {1000 * max(times):.0f} ms at most"
             )
+
+    def count_flaps(self, span_s):
+        """Starves a machine in each of four ways, and says when its router's routes changed."""
+
+        def freeze(processes, for_s, every_s):
+            while time.monotonic() < began + span_s:
+                for number, wait_s in ((signal.SIGSTOP, for_s), (signal.SIGCONT, every_s - for_s)):
+                    for process in processes:
+                        process.send_signal(number)
+                    time.sleep(wait_s)
+
+        def crowd(processes):
+            core = {max(os.sched_getaffinity(0))}
+            hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(20)]
+            threads = [int(it) for process in processes + hogs for it in os.listdir(f"/proc/{process.pid}/task")]
+            for thread in threads:
+                os.sched_setaffinity(thread, core)
+            time.sleep(span_s)
+            for hog in hogs:
+                hog.kill()
+
+        starvations = {
+            "a server that is frozen for 150 ms in each 1.5 s": lambda all_: freeze(all_[:1], 0.15, 1.5),
+            "a server that is frozen for 60 ms in each 100": lambda all_: freeze(all_[:1], 0.06, 0.1),
+            "a machine whose one core has 20 busy loops": crowd,
+            "a machine that is frozen for 150 ms in each 500": lambda all_: freeze(all_, 0.15, 0.5),
+        }
+        for (kind, starve), server in zip(starvations.items(), self.group.servers, strict=False):
+            self.expect_all_well(f"before {kind}")
+            self.record.add(Fault(began := time.monotonic(), kind, [server.host]))
+            starve([server.process, server.announcer.process, server.bird])
+            changes = sorted({round(at - began) for at in server.site.changes if at > began})
+            print(f"In {span_s} s of {kind}, routes changed in these seconds: {changes}")
 
 
 def main():
@@ -250,6 +289,7 @@ def main():
     parser.add_argument(
         "--time", type=int, metavar="ROUNDS", help="only measure how soon routes leave each fault"
     )
+    parser.add_argument("--starve", type=int, metavar="SECONDS", help="only count a starved machine's flaps")
     options = parser.parse_args()
     program, scratch = options.binary.read_bytes(), Path("/dev/shm")
     shell(f"mount -t tmpfs none {scratch}")
@@ -265,7 +305,10 @@ def main():
         group.command("bootstrap")
         trial = Trial(group, record)
         try:
-            trial.measure(options.time) if options.time else trial.play()
+            if options.starve:
+                trial.count_flaps(options.starve)
+            else:
+                trial.measure(options.time) if options.time else trial.play()
             trial.drain()
             trial.read_everything()
         finally:

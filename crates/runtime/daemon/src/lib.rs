@@ -35,7 +35,7 @@ pub use config::{FoundingError, read_founding_file};
 pub use error::Error;
 pub use host::thread::abort_on_panic;
 pub use process::allow_many_files;
-pub use vehicles::SelfProbe;
+pub use vehicles::{Beat, SelfProbe};
 
 /// Finds the mistakes that [`run`] would find in the files that `config` names. It touches no port and
 /// no data, so a running server does not notice.

@@ -183,7 +183,13 @@ impl Socket {
         sent
     }
 
-    fn send_all(&self, mut transmits: &[Transmit], bytes: &[u8], sent: &mut Sent, refused: &mut Refused<'_>) {
+    fn send_all(
+        &self,
+        mut transmits: &[Transmit],
+        bytes: &[u8],
+        sent: &mut Sent,
+        refused: &mut Refused<'_>,
+    ) {
         let datagrams =
             |transmits: &[Transmit]| transmits.iter().map(|it| it.datagrams).sum::<usize>();
         while let [first, rest @ ..] = transmits {

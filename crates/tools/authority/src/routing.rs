@@ -181,9 +181,9 @@ router id {router_id};
 
 protocol device {{}}
 
-# The router gives up a dead machine after 0.9 s.
+# A router that is as quick gives up a dead machine within 90 ms. So BIRD must not wait for a core: see bird-priority.conf.
 protocol bfd {{
-    interface "*" {{ interval 300 ms; multiplier 3; }};
+    interface "*" {{ interval 30 ms; multiplier 3; }};
     multihop {{ interval 300 ms; multiplier 3; }};
 }}
 {routes}
@@ -196,6 +196,7 @@ template bgp wrenfield_session {{
     long lived graceful restart off;
     connect delay time 1;
     connect retry time 5;
+    # A session that keeps failing stays down for twice as long each time, so a starved machine's route does not flap.
     error wait time 1, 30;
     # Your own settings, such as `password` or `multihop`, go in a session.conf beside this file.
     include "session*.conf";

@@ -38,6 +38,7 @@ pub struct Batch {
     /// The same question from this machine, at an anycast address.
     pub self_probes: Vec<ReturnPath>,
     pub has_word_of_no_route: bool,
+    pub wants_beats: Option<ReturnPath>,
     pub datagrams: usize,
     pub not_from_router: u64,
     pub bad_proxy_header: u64,
@@ -256,6 +257,9 @@ impl Source {
                 return None;
             } else if self.probe.is_word_of_no_route(bytes) {
                 batch.has_word_of_no_route = true;
+                return None;
+            } else if self.probe.is_request_for_beats(bytes) {
+                batch.wants_beats = Some(path(from, to, None));
                 return None;
             }
             return Some((path(from, to, None), bytes));

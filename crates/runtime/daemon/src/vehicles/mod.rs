@@ -10,6 +10,7 @@
 mod helper;
 mod inbound;
 mod outbound;
+mod pulse;
 mod refusals;
 mod self_probe;
 
@@ -25,6 +26,7 @@ use api::SocketCounters;
 use inbound::Inbound;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use outbound::Outbound;
+pub use pulse::Beat;
 pub use self_probe::SelfProbe;
 use server::{OpenedBatch, Opener, Replies};
 use socket2::SockRef;
@@ -53,6 +55,7 @@ pub struct VehicleSocket {
     arrivals: usize,
     is_flooded: bool,
     unrouted_until: Duration,
+    pulse: pulse::Pulse,
     counters: SocketCounters,
 }
 
@@ -87,6 +90,7 @@ impl VehicleSocket {
             arrivals: 0,
             is_flooded: false,
             unrouted_until: Duration::ZERO,
+            pulse: Default::default(),
             socket,
             counters: SocketCounters::default(),
         })
@@ -177,8 +181,19 @@ impl VehicleSocket {
             if batch.has_word_of_no_route {
                 self.unrouted_until = clock::now() + NO_ROUTE_LASTS;
             }
+            if let Some(path) = batch.wants_beats.take() {
+                self.pulse.on_request(path, clock::now());
+            }
             deliver(&mut batch.opened);
         })
+    }
+
+    /// Tells the announcer, if there is one, that the loop runs.
+    pub fn beat(&mut self, is_healthy: bool, next_turn: Duration) {
+        if let Some((path, beat)) = self.pulse.beat(is_healthy, next_turn, clock::now()) {
+            (self.outbound).push(path.vehicle, Some(path.to.ip()), &beat.encode());
+            self.outbound.send(&mut Replies::default());
+        }
     }
 
     pub fn is_unrouted(&self) -> bool {
@@ -271,7 +286,14 @@ mod tests {
         let (asker, server) = (sender("127.0.0.1"), vehicles.socket.local_addr());
         let reply_to = |vehicles: &mut VehicleSocket, vehicle: &str| {
             let (vehicle, mut replies) = (vehicle.parse().unwrap(), Replies::default());
-            replies.push(ReturnPath { vehicle, to: server, router: None }, b"ack");
+            replies.push(
+                ReturnPath {
+                    vehicle,
+                    to: server,
+                    router: None,
+                },
+                b"ack",
+            );
             vehicles.send(&mut replies);
         };
 

@@ -10,7 +10,11 @@ use std::{
 use server::{Replies, ReturnPath};
 use udp::{Outgoing, Sent, proxy::Header};
 
-use super::{WORTH_A_THREAD, helper::Helper, refusals::{Outcome, Refusals, Reply, family_of}};
+use super::{
+    WORTH_A_THREAD,
+    helper::Helper,
+    refusals::{Outcome, Refusals, Reply, family_of},
+};
 use crate::clock;
 
 /// One being sent and one waiting. Beyond that the loop sends for itself, which makes it late, and so sheds load.
@@ -110,29 +114,38 @@ impl Sink {
                  to,
                  router,
              },
-             datagram| { unrefused[family_of(router.unwrap_or(vehicle))] += 1; match router {
-                Some(router) => {
-                    let header = Header {
-                        source: to,
-                        destination: vehicle,
-                    };
-                    self.outgoing
-                        .push(router, None, &[&header.encode(), datagram]);
+             datagram| {
+                unrefused[family_of(router.unwrap_or(vehicle))] += 1;
+                match router {
+                    Some(router) => {
+                        let header = Header {
+                            source: to,
+                            destination: vehicle,
+                        };
+                        self.outgoing
+                            .push(router, None, &[&header.encode(), datagram]);
+                    }
+                    None => {
+                        let from = (to != local).then_some(to.ip());
+                        self.outgoing.push(vehicle, from, &[datagram]);
+                    }
                 }
-                None => {
-                    let from = (to != local).then_some(to.ip());
-                    self.outgoing.push(vehicle, from, &[datagram]);
-                }
-            }},
+            },
         );
-        let sent = self.socket.send_and_note(&mut self.outgoing, &mut |to, from, bytes| {
-            unrefused[family_of(to)] -= 1;
-            // Anyone can send from this port, which no machine can answer.
-            if to.port() != 0 {
-                let refused = &mut outcomes[family_of(to)].refused;
-                refused.get_or_insert_with(|| Reply { to, from, bytes: bytes.into() });
-            }
-        });
+        let sent = self
+            .socket
+            .send_and_note(&mut self.outgoing, &mut |to, from, bytes| {
+                unrefused[family_of(to)] -= 1;
+                // Anyone can send from this port, which no machine can answer.
+                if to.port() != 0 {
+                    let refused = &mut outcomes[family_of(to)].refused;
+                    refused.get_or_insert_with(|| Reply {
+                        to,
+                        from,
+                        bytes: bytes.into(),
+                    });
+                }
+            });
         for (outcome, count) in outcomes.iter_mut().zip(unrefused) {
             outcome.has_any_left = count > 0;
         }

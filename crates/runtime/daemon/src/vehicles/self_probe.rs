@@ -6,6 +6,7 @@
 use directory::{Directory, ServerId};
 
 const NO_ROUTE: &[u8] = b"no route";
+const BEATS: &[u8] = b"beats";
 
 #[derive(Clone, Copy)]
 pub struct SelfProbe(pub(super) blake3::Hash);
@@ -33,6 +34,15 @@ impl SelfProbe {
 
     pub(super) fn is_word_of_no_route(&self, datagram: &[u8]) -> bool {
         (datagram.strip_suffix(NO_ROUTE)).is_some_and(|it| self.is_asked_by(it))
+    }
+
+    /// With this the announcer asks for the loop's [beats](super::Beat).
+    pub fn request_for_beats(&self) -> Vec<u8> {
+        [self.question(), BEATS].concat()
+    }
+
+    pub(super) fn is_request_for_beats(&self, datagram: &[u8]) -> bool {
+        (datagram.strip_suffix(BEATS)).is_some_and(|it| self.is_asked_by(it))
     }
 
     /// It is shorter than the question, and cannot be taken for one.

@@ -3,6 +3,7 @@
 pub mod bird;
 pub mod own_server;
 pub mod peers;
+pub mod pulse;
 
 type Answer = Result<api::Health, api::Error>;
 

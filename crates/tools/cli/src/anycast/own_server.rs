@@ -17,7 +17,7 @@ use crate::group::own_api_address;
 
 pub const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// A server that has answered no probe for this long is asked through its API. That tells one that has stopped from one
-/// whose socket is overflowing. With the timeout and a round of probes, a paused server loses its route in 1.3 s.
+/// whose socket is overflowing. Only a server that sends no [beats](super::pulse) is judged so.
 const ASK_API_AFTER: Duration = Duration::from_millis(600);
 const API_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -107,6 +107,10 @@ impl OwnServer {
         if let Some(socket) = last_to_answer.and_then(|it| it.socket.as_ref()) {
             socket.send(&self.probe.word_of_no_route()).ok();
         }
+    }
+
+    pub fn request_for_beats(&self) -> Vec<u8> {
+        self.probe.request_for_beats()
     }
 
     pub fn fitness(&self) -> Fitness {

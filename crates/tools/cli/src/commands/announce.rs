@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -18,11 +17,12 @@ use crate::{
         bird::Bird,
         own_server::{OwnServer, PROBE_EVERY},
         peers::Peers,
+        pulse::Pulse,
     },
     logging::Logging,
 };
 
-/// An overloaded server drops probes, and moving its routes would only overload the next. So one whose API says that it
+/// An overloaded server drops probes, and moving its routes would only overload the next. So one that says that it
 /// is healthy keeps them until it has missed fifty in a row.
 const DEAF_AFTER: Duration = Duration::from_secs(5);
 /// While anything is wrong, since the server may have been started with other addresses or credentials.
@@ -53,22 +53,22 @@ impl Announce {
             self.config.display()
         );
         self.logging.start()?;
-        let peers = Peers::watch(&server);
+        let (peers, mut pulse) = (Peers::watch(&server), Pulse::new()?);
         let (mut bird, mut last_logged, mut loaded_at) = (None, None, Instant::now());
 
         // BIRD keeps its routes until there is evidence, so that restarting this program moves no vehicle.
         for _ in 0..5 {
-            if decide(&mut server, &peers)
+            if decide(&mut server, &pulse, &peers)
                 .1
                 .values()
                 .all(|it| *it != Route::LastResort)
             {
                 break;
             }
-            pause();
+            pause(&mut pulse, &server)?;
         }
         loop {
-            let (fitness, routes) = decide(&mut server, &peers);
+            let (fitness, routes) = decide(&mut server, &pulse, &peers);
             let is_well = routes.values().all(|it| *it == Route::Healthy);
             let told = self.tell(&mut bird, &routes);
             if fitness > Fitness::Silent && !told.as_ref().is_ok_and(BTreeSet::is_empty) {
@@ -76,12 +76,19 @@ impl Announce {
             }
             let told = told.map_err(|it| format!("{it:#}"));
             let unanswered = Vec::from_iter(server.unanswered(DEAF_AFTER));
-            let state = (fitness, routes, unanswered, told);
+            let state = (fitness, pulse.sign(), routes, unanswered, told);
             if last_logged.as_ref() != Some(&state) {
                 match last_logged.insert(state) {
                     (.., Err(trouble)) => warn!("{trouble}"),
-                    (server, routes, unanswered, Ok(no_session)) => {
-                        info!(?routes, ?server, ?unanswered, ?no_session, "announcing")
+                    (server, pulse, routes, unanswered, Ok(no_session)) => {
+                        info!(
+                            ?routes,
+                            ?server,
+                            ?pulse,
+                            ?unanswered,
+                            ?no_session,
+                            "announcing"
+                        )
                     }
                 }
             }
@@ -90,7 +97,7 @@ impl Announce {
                 // The server reports a bad file itself, and its routes must go on being watched.
                 server.reload(&self.config).ok();
             }
-            pause();
+            pause(&mut pulse, &server)?;
         }
     }
 
@@ -115,9 +122,13 @@ impl Announce {
     }
 }
 
-fn decide(server: &mut OwnServer, peers: &Peers) -> (Fitness, BTreeMap<Family, Route>) {
+fn decide(
+    server: &mut OwnServer,
+    pulse: &Pulse,
+    peers: &Peers,
+) -> (Fitness, BTreeMap<Family, Route>) {
     server.probe();
-    let fitness = server.fitness();
+    let fitness = pulse.sign().fitness().unwrap_or_else(|| server.fitness());
     let sees_a_fitter_peer = peers.is_any_fitter(server, fitness);
     let routes = server.config.anycast.families().map(|family| {
         let is_heard = server
@@ -128,8 +139,8 @@ fn decide(server: &mut OwnServer, peers: &Peers) -> (Fitness, BTreeMap<Family, R
     (fitness, routes.collect())
 }
 
-/// Waits for the next round, having told systemd's watchdog, if there is one, that this one ended.
-fn pause() {
+/// Waits for the next round or for news, having told systemd's watchdog, if there is one, that this one ended.
+fn pause(pulse: &mut Pulse, server: &OwnServer) -> std::io::Result<()> {
     sd_notify::notify(&[NotifyState::Watchdog]).ok();
-    thread::sleep(PROBE_EVERY);
+    pulse.watch_for(PROBE_EVERY, server)
 }
