@@ -17,11 +17,11 @@ use object_store::{
 use quick_xml::{Reader, events::Event};
 use serde::Deserialize;
 
-use super::bulk::Bulk;
+use super::{bulk::Bulk, clock::StoreClock};
 
-/// It has the client for bulk, if there is one.
+/// It has the client for bulk, if there is one, and the clock that dates every request.
 #[derive(Debug)]
-pub(super) struct WithoutForeignKeys(pub Option<Arc<Bulk>>);
+pub(super) struct WithoutForeignKeys(pub Option<Arc<Bulk>>, pub Arc<StoreClock>);
 
 #[derive(Debug)]
 struct Filter(HttpClient, Option<Arc<Bulk>>);
@@ -37,7 +37,8 @@ struct Row {
 impl HttpConnector for WithoutForeignKeys {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Filter(client, self.0.clone())))
+        let client = HttpClient::new(Filter(client, self.0.clone()));
+        Ok(self.1.date_requests_of(client))
     }
 }
 

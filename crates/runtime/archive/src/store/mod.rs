@@ -1,6 +1,7 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
 mod bulk;
+mod clock;
 mod folder;
 mod foreign_keys;
 mod upload;
@@ -823,10 +824,12 @@ fn connect(
     let is_local = endpoint.as_deref().is_some_and(is_on_this_machine);
     let names_a_proxy = (builder.get_config_value(&client(ClientConfigKey::ProxyUrl))).is_some();
     let bulk = (is_on_credit && !names_a_proxy).then(|| Bulk::new(is_plain, !is_local));
+    let clock = Arc::<clock::StoreClock>::default();
     let mut builder = builder
         .with_bucket_name(bucket)
         .with_http_connector(foreign_keys::WithoutForeignKeys(
             bulk.flatten().map(Arc::new),
+            clock.clone(),
         ))
         // Our callers try again themselves, and set the deadlines.
         .with_retry(RetryConfig {
@@ -859,6 +862,7 @@ fn connect(
         .is_none_or(|skip| skip == "false");
     let invalid = |error: object_store::Error| Error::Invalid(error.to_string());
     let bucket = builder.clone().build().map_err(invalid)?;
+    clock.sign_with(bucket.credentials());
     let never = RetryConfig {
         max_retries: 0,
         ..RetryConfig::default()
@@ -869,7 +873,7 @@ fn connect(
     let sent_once = sent_once.with_retry(never).build().map_err(invalid)?;
     let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
     let keys = is_signed.then(|| bucket.credentials().clone());
-    let versions = Versions::new(builder, keys.clone(), prefix.clone()).map_err(invalid)?;
+    let versions = Versions::new(builder, keys.clone(), &clock, prefix.clone()).map_err(invalid)?;
     Ok(Handles {
         versions: Some(Arc::new(versions)),
         folder: None,

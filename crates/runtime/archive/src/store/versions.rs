@@ -17,7 +17,7 @@ use object_store::{
 };
 use serde::Deserialize;
 
-use super::{Store, TRANSFER_TIMEOUT, foreign_keys::could_be_ours};
+use super::{Store, TRANSFER_TIMEOUT, clock::StoreClock, foreign_keys::could_be_ours};
 use crate::Error;
 
 /// Those that decide whether, and by what way, the store is reached.
@@ -164,6 +164,7 @@ impl Versions {
     pub fn new(
         bucket: AmazonS3Builder,
         keys: Option<AwsCredentialProvider>,
+        clock: &Arc<StoreClock>,
         prefix: Key,
     ) -> object_store::Result<Self> {
         let mut options = ClientOptions::new();
@@ -184,7 +185,7 @@ impl Versions {
             signer: bucket.with_credentials(Arc::new(blank)).build()?,
             keys,
             region: region.unwrap_or_else(|| "us-east-1".into()),
-            client: ReqwestConnector::default().connect(&options)?,
+            client: clock.date_requests_of(ReqwestConnector::default().connect(&options)?),
             prefix,
         })
     }
