@@ -262,7 +262,9 @@ class Trial(Watch):
         def crowd(processes):
             core = {max(os.sched_getaffinity(0))}
             hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(20)]
-            threads = [int(it) for process in processes + hogs for it in os.listdir(f"/proc/{process.pid}/task")]
+            threads = [
+                int(it) for process in processes + hogs for it in os.listdir(f"/proc/{process.pid}/task")
+            ]
             for thread in threads:
                 os.sched_setaffinity(thread, core)
             time.sleep(span_s)

@@ -152,7 +152,7 @@ impl<'p> Service<'p> {
                     None => Ended::Stopped,
                 });
             }
-            (self.process.vehicles).beat(self.health == Some(Health::Healthy), due);
+            let due = (self.process.vehicles).beat(self.health == Some(Health::Healthy), due);
             let next = self.next_turn(due.min(self.process.vehicles.dozes_until.unwrap_or(due)));
             let Process {
                 pacer, vehicles, ..

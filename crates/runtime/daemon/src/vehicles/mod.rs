@@ -188,12 +188,15 @@ impl VehicleSocket {
         })
     }
 
-    /// Tells the announcer, if there is one, that the loop runs.
-    pub fn beat(&mut self, is_healthy: bool, next_turn: Duration) {
-        if let Some((path, beat)) = self.pulse.beat(is_healthy, next_turn, clock::now()) {
+    /// Tells the announcer, if there is one, that the loop runs. Returns when to take the turn that is `due`.
+    pub fn beat(&mut self, is_healthy: bool, due: Duration) -> Duration {
+        let now = clock::now();
+        let next_turn = self.pulse.next_turn(due, now);
+        if let Some((path, beat)) = self.pulse.beat(is_healthy, next_turn, now) {
             (self.outbound).push(path.vehicle, Some(path.to.ip()), &beat.encode());
             self.outbound.send(&mut Replies::default());
         }
+        next_turn
     }
 
     pub fn is_unrouted(&self) -> bool {
@@ -206,6 +209,9 @@ impl VehicleSocket {
 
     /// Empties `replies`.
     pub fn send(&mut self, replies: &mut Replies) {
+        if !replies.is_empty() {
+            self.pulse.on_replies(clock::now());
+        }
         self.outbound.send(replies);
     }
 }

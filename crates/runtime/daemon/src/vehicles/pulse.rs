@@ -1,7 +1,7 @@
 //! The loop's beats, by which the announcer notices at once that it has stopped.
 //!
-//! Each beat promises the next. They leave only from turns that happen anyway, so an idle server wakes no more often for
-//! them. Nor do they wait behind vehicles' datagrams, as answers to probes do, so a busy server does not look dead.
+//! Each beat promises the next. Only a server that has vehicles to lose wakes for them, so an idle one costs no more.
+//! They do not wait behind vehicles' datagrams, as answers to probes do, so a busy server does not look dead.
 
 use std::time::Duration;
 
@@ -9,7 +9,9 @@ use server::ReturnPath;
 
 /// A loop that turns more often than this skips beats.
 const MIN_PROMISE: Duration = Duration::from_millis(20);
-/// The announcer asks ten times a second, and a full socket may drop many.
+/// For this long after it has answered a vehicle, it promises no more than that.
+const SERVING_FOR: Duration = Duration::from_secs(1);
+/// The announcer asks twice a second, and a full socket may drop many.
 const WANTED_FOR: Duration = Duration::from_secs(10);
 const TAG: &[u8] = b"beat";
 
@@ -42,11 +44,28 @@ pub(super) struct Pulse {
     listener: Option<(ReturnPath, Duration)>,
     promised: Duration,
     was_healthy: bool,
+    serving_until: Duration,
 }
 
 impl Pulse {
     pub fn on_request(&mut self, from: ReturnPath, now: Duration) {
         self.listener = Some((from, now + WANTED_FOR));
+    }
+
+    pub fn on_replies(&mut self, now: Duration) {
+        self.serving_until = now + SERVING_FOR;
+    }
+
+    /// When to take a turn that is `due` then.
+    pub fn next_turn(&self, due: Duration, now: Duration) -> Duration {
+        match self
+            .listener
+            .is_some_and(|(_, until)| now < until.min(self.serving_until))
+        {
+            true if now < self.promised => due.min(self.promised),
+            true => due.min(now + MIN_PROMISE),
+            false => due,
+        }
     }
 
     /// Call it after each turn, with when the next is due.
@@ -98,5 +117,11 @@ mod tests {
         );
         assert_eq!(turn(60, 119, false), Some(59));
         assert_eq!(turn(10_000, 10_100, true), None, "nobody has asked again");
+
+        let [now, soon, due] = [20_000, 20_020, 20_100].map(Duration::from_millis);
+        pulse.on_request(path, now);
+        assert_eq!(pulse.next_turn(due, now), due, "it is idle");
+        pulse.on_replies(now);
+        assert_eq!(pulse.next_turn(due, now), soon);
     }
 }

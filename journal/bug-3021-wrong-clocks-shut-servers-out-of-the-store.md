@@ -1,0 +1,22 @@
+# Bug 3021: wrong clocks shut servers out of the store
+
+Status: fixed. Found from outside, with a bucket that keeps S3's rule on dates.
+
+S3 and MinIO refuse a request that was signed over 15 minutes from their own time. After a blackout a shard reads the store before it acknowledges, so with every clock 20 minutes slow nothing was acknowledged. The error blamed the credentials.
+
+**Fix.** If a refusal's `Date` is over a minute from the request's, the client keeps the difference, signs that request again, and sends it once more. Later requests are dated with the difference, until another refusal changes it.
+A refused request had no effect, so this is safe for the writes that are never repeated. Right clocks take none of this code but the comparison.
+
+| Option | Outcome |
+|---|---|
+| Acknowledge without the store | That check is what notices disks that have gone back |
+| Sign by group time | After a blackout it comes from the same clocks. Nor do the command line and the table's keeper have it |
+| Go by `RequestTimeTooSkewed` in the body | The answer to a HEAD has none |
+| Give `object_store` the date | Its signer's date is private, in 0.14.3 |
+| Sign with `aws-sigv4` | Tried. It added 13 crates, with a second implementation of HMAC, to the servers |
+| Sign again ourselves, over the headers that the library chose (chosen) | 45 lines. A test holds them to the library's own signatures |
+
+**Costs and limits.** Whoever can forge the store's answers can get a request signed for a later date, and send it then. That takes a plain `http` endpoint, or the store itself.
+A clock that is outside the validity of the store's certificate still fails in TLS, and the library renews a role's keys by the machine's clock. It has not run against a real S3.
+
+**Tests.** `archive/wrong_clock_shuts_out_the_store.py`, and those in `archive/src/store/clock.rs`.
