@@ -38,6 +38,7 @@ mod mandates;
 mod missing_disks;
 mod overload;
 mod queries;
+mod quick_failover;
 mod regions;
 mod restarts;
 mod restores;

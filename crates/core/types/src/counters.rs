@@ -33,6 +33,12 @@ pub struct Counters {
     /// Likewise: for how long the loop has neither run nor chosen to sleep.
     #[serde(skip)]
     pub waited_for_core: std::time::Duration,
+    /// Likewise: elections that this server has won in place of a leader that did not hand over.
+    #[serde(skip)]
+    pub elections: u64,
+    /// Likewise: those of them whose former leader turned out to be less than a second late.
+    #[serde(skip)]
+    pub needless_elections: u64,
     /// Likewise: how many commands have entered each state in shards led from here.
     #[serde(skip)]
     pub commands: BTreeMap<crate::mail::State, u64>,

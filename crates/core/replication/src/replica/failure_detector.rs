@@ -30,6 +30,8 @@ pub(super) struct FailureDetector {
     /// A pre-vote that came while we were loyal, and the ticks that it has left. Its candidate may just
     /// have noticed a moment before we did, and would otherwise wait a whole timeout to ask again.
     deferred: Option<(ServerId, Header, usize)>,
+    /// The leader that our server has missed, and its term, until we hear from it again.
+    doubted: Option<(ServerId, u64)>,
 }
 
 impl FailureDetector {
@@ -83,8 +85,52 @@ impl Replica {
         }
     }
 
+    /// If `server` is our leader, we will back a candidate until we next hear from it. Returns whether it is.
+    /// Nothing is sent and nothing dropped, so a false alarm costs nothing.
+    pub fn doubt_leader(&mut self, server: ServerId) -> bool {
+        let is_leader = self.follows_a_leader() && self.raft.leader() == Some(server);
+        if is_leader {
+            self.detector.doubted = Some((server, self.term()));
+            self.answer_deferred();
+        }
+        is_leader
+    }
+
+    /// Asks for pre-votes, unless the leader has been heard since it was doubted or we have backed another's claim.
+    pub fn campaign_if_in_doubt(&mut self) {
+        if self.is_in_doubt() && self.follows_a_leader() && !self.election.is_backing() {
+            let leader = self.raft.leader().expect("we follow one");
+            let forsaken = Some(leader).filter(|it| self.election.has_forsaken(*it));
+            self.leader_lost(leader);
+            // A claim that nobody has backed yet is not worth the entries that would be dropped.
+            self.election.forsake(forsaken);
+        }
+    }
+
+    /// Whether its leaders have lately missed heartbeats and then gone on. Nothing quicker than a timeout should replace one then.
+    pub fn has_seen_stalls(&self) -> bool {
+        self.detector.slack > 0
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        (self.detector.doubted).is_some_and(|(_, term)| term == self.term())
+    }
+
+    /// An append or a heartbeat is about to be taken from `server`.
+    pub(super) fn end_any_doubt(&mut self, server: ServerId, term: u64) {
+        if self
+            .detector
+            .doubted
+            .take_if(|it| *it == (server, term))
+            .is_some()
+        {
+            self.election.stop_backing();
+        }
+    }
+
     pub(super) fn is_loyal(&self) -> bool {
         self.follows_a_leader()
+            && !self.is_in_doubt()
             && self.raft.election_timer() < LOYAL_TICKS + self.detector.slack_ticks()
     }
 

@@ -120,6 +120,8 @@ pub(crate) enum Message {
         child: ShardId,
         lost: LostParts,
     },
+    /// The sender's next frame will leave within this many milliseconds. Zero promises nothing.
+    NextFrameWithin(#[serde(serialize_with = "directory::since_v4::variant")] u8),
 }
 
 /// A directory, as its difference from an earlier one.

@@ -16,6 +16,8 @@ use crate::{
 const TRANSFER_BACK_AFTER: Duration = Duration::from_secs(4);
 /// The wait doubles each time, up to this, in case the preferred server cannot hold on to the lead.
 const MAX_TRANSFER_BACK_AFTER: Duration = Duration::from_secs(256);
+/// In a larger group, to tell every server of a new leader would cost it more in connections than their few reports gain.
+const MAX_TOLD_AT_ONCE: usize = 32;
 
 pub(super) struct Leadership {
     leader: Option<ServerId>,
@@ -71,7 +73,7 @@ impl RaftGroup {
 
     /// Tells the receivers that may be waiting on an earlier leader. Most reports come by way of the
     /// log's home site, whose servers may have been asking nobody but that leader.
-    fn announce(&mut self, leader: ServerId, term: u64, cx: &Context, rpc: &mut Rpc) {
+    pub(super) fn announce(&mut self, leader: ServerId, term: u64, cx: &Context, rpc: &mut Rpc) {
         let mut receivers = mem::take(&mut self.leadership.requesters);
         receivers.insert(cx.me);
         if leader == cx.me {
@@ -79,11 +81,12 @@ impl RaftGroup {
                 .layout()
                 .placement(self.log)
                 .map(|placement| placement.home);
-            let at_home = cx
-                .layout()
-                .servers()
-                .filter(|(_, member)| Some(member.site) == home);
-            receivers.extend(at_home.map(|(id, _)| id));
+            let tells_all = cx.layout().members.len() <= MAX_TOLD_AT_ONCE
+                && self.log != LogId::Control
+                && !cx.congestion.is_severe();
+            let servers = cx.layout().servers();
+            let told = servers.filter(|(_, member)| tells_all || Some(member.site) == home);
+            receivers.extend(told.map(|(id, _)| id));
         }
         receivers.into_iter().for_each(|to| {
             rpc.send(

@@ -9,15 +9,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use directory::{LogId, Placement, ServerId};
 
+use super::Peers;
+
 /// Even idle neighbours exchange a latency probe every second.
-const SILENCE: Duration = Duration::from_millis(1500);
+pub(super) const SILENCE: Duration = Duration::from_millis(1500);
 /// A link can be broken in one direction alone, and then only its far end knows. This outlasts the gap between
 /// that end's requests for votes.
 const RETURN_ROUTE_LASTS: Duration = Duration::from_secs(2);
 
 pub(super) struct Relays {
     started: Duration,
-    heard_directly: BTreeMap<ServerId, Duration>,
     /// By log. A follower hears only its leader, so it may always relay. Two servers that each follow the other
     /// would otherwise answer each other's detours with detours for ever.
     heard_by_relay: BTreeMap<(LogId, ServerId), Duration>,
@@ -27,19 +28,8 @@ impl Relays {
     pub fn new(now: Duration) -> Self {
         Self {
             started: now,
-            heard_directly: BTreeMap::new(),
             heard_by_relay: BTreeMap::new(),
         }
-    }
-
-    pub fn on_frame(&mut self, from: ServerId, now: Duration) {
-        self.heard_directly.insert(from, now);
-    }
-
-    /// The peers that have lately sent a frame.
-    pub fn in_touch(&self, now: Duration) -> impl Iterator<Item = ServerId> {
-        let heard = self.heard_directly.iter();
-        heard.filter_map(move |(&peer, &at)| (now < at + SILENCE).then_some(peer))
     }
 
     pub fn on_relayed(&mut self, log: LogId, from: ServerId, now: Duration) {
@@ -55,12 +45,11 @@ impl Relays {
         log: LogId,
         to: ServerId,
         placement: &Placement,
+        peers: &Peers,
         now: Duration,
     ) -> Option<ServerId> {
         let works = |peer: &ServerId| {
-            self.heard_directly
-                .get(peer)
-                .is_some_and(|&at| now < at + SILENCE)
+            peers.heard_within(*peer, SILENCE, now)
                 && self
                     .heard_by_relay
                     .get(&(log, *peer))

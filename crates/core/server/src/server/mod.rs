@@ -8,11 +8,13 @@
 
 mod bootstrap;
 mod disk;
+mod failover;
 #[cfg(test)]
 mod forgeries;
 mod histories;
 mod messages;
 mod migration;
+mod parked;
 mod ready_set;
 mod replicas;
 mod stalls;
@@ -77,6 +79,7 @@ pub struct Server {
     /// The logs whose discards have yet to be synced, each with the number of its batch.
     discarding: Vec<(LogId, u64)>,
     requests: Requests,
+    parked: parked::Parked,
     health_monitor: HealthMonitor,
     slow: SlowServers,
     stalls: stalls::Stalls,
@@ -89,6 +92,8 @@ pub struct Server {
     past: histories::Past,
     migration: migration::Migration,
     batch_timer: BatchTimer,
+    /// When the first of its replicas is to stand in place of a leader that has been missed.
+    next_candidacy: Option<Duration>,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
     last_batch: u64,
@@ -141,6 +146,7 @@ impl Server {
             folders: Vec::new(),
             discarding: Vec::new(),
             requests: Requests::default(),
+            parked: Default::default(),
             health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),
             stalls: stalls::Stalls::default(),
@@ -152,6 +158,7 @@ impl Server {
             past,
             migration: Default::default(),
             batch_timer: BatchTimer::new(now),
+            next_candidacy: None,
             changes: Vec::new(),
             last_batch: 0,
             proofs: None,

@@ -85,7 +85,7 @@ impl DiskTimer {
         DiskLag::new(self.sync_lag(now), self.flush_lag)
     }
 
-    fn sync_lag(&self, now: Duration) -> Duration {
+    pub fn sync_lag(&self, now: Duration) -> Duration {
         let (took, ended) = self.last_sync;
         let waiting = self
             .unsynced

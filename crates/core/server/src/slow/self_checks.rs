@@ -119,7 +119,7 @@ impl SelfChecks {
                 .is_none_or(|at| now > at + OUTAGES_RECUR_WITHIN)
     }
 
-    pub(super) fn is_busy(&self, now: Duration) -> bool {
+    pub fn is_busy(&self, now: Duration) -> bool {
         now < self.busy_until
             || self.is_resuming(now)
             || self.has_unusual_load() && self.is_stalling(now)

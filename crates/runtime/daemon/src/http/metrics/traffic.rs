@@ -43,6 +43,16 @@ impl Page {
                 server.handshakes,
             ),
             (
+                "elections_total",
+                "Elections that this server won in place of a leader that did not hand over.",
+                server.elections,
+            ),
+            (
+                "needless_elections_total",
+                "Those of them whose former leader turned out to be less than a second late.",
+                server.needless_elections,
+            ),
+            (
                 "replies_dropped_total",
                 "Replies that the kernel would not take.",
                 socket.replies_dropped,

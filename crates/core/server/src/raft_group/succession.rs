@@ -1,0 +1,111 @@
+//! Who stands for election when a leader is missed, and when.
+//!
+//! The voters stand in the order of their placement's target, which is by distance from the log's home, a little apart. The others
+//! only cease to be loyal, so the first that is alive usually wins unopposed. One that would lead badly goes last.
+
+use std::time::Duration;
+
+use directory::ServerId;
+
+use super::RaftGroup;
+use crate::{
+    Counters,
+    context::Context,
+    rpc::{OUTAGE, Rpc},
+    slow::SlowServers,
+};
+
+/// Time for a request for pre-votes to reach the next voter, which may have missed the leader a little sooner.
+const TURN: Duration = Duration::from_millis(25);
+/// A new leader's loop may stand still while it builds its index, and that must not cost it the logs that it has already.
+const TAKING_OFFICE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Succession {
+    stands_at: Option<Duration>,
+    /// The last leader that was known, with its term.
+    leader: Option<(ServerId, u64)>,
+    /// When that leader was last missed.
+    missed_at: Option<Duration>,
+    /// When it was last elected in another's place.
+    elected_at: Option<Duration>,
+    /// The replica's count of campaigns when it was last known.
+    campaigns: u64,
+}
+
+impl RaftGroup {
+    /// `peer` has fallen silent, or closed its connection. `is_fit` is whether this server would lead well.
+    pub fn on_missed(&mut self, peer: ServerId, is_fit: bool, cx: &Context, rpc: &Rpc) {
+        if !self.replica.doubt_leader(peer) {
+            return;
+        }
+        let target = cx.layout().placement(self.log).map(|it| it.target);
+        let others = target.into_iter().flatten();
+        let others = others.filter(|it| *it != peer && !rpc.peers.is_closed(*it));
+        let mut place = others.take_while(|it| *it != cx.me).count();
+        if !is_fit || self.is_left_behind(cx.me) {
+            place += directory::REPLICAS - 1;
+        }
+        self.succession.stands_at = Some(cx.now + TURN * place as u32);
+        self.succession.missed_at = Some(cx.now);
+    }
+
+    /// Whether it has just been elected, and has yet to commit an entry or to have its lease.
+    pub fn is_about_to_lead(&self, cx: &Context) -> bool {
+        self.replica.leader() == Some(cx.me)
+            && !cx.holds_lease(&self.replica)
+            && (self.succession.elected_at).is_some_and(|at| cx.now < at + TAKING_OFFICE)
+    }
+
+    /// The first two voters keep an index, so that neither has to build one when the other fails. It costs what it
+    /// costs a leader, so a busy server does without.
+    pub(super) fn keep_ready_to_lead(&mut self, slow: &SlowServers, cx: &Context) {
+        let placement = cx.layout().placement(self.log);
+        let is_next = placement.is_some_and(|it| it.target[..2].contains(&cx.me));
+        if let Some(shard) = self.shard_mut() {
+            shard.keep_ready_to_lead(is_next && !slow.checks.is_busy(cx.now));
+        }
+    }
+
+    /// A turn is due then.
+    pub fn stands_at(&self) -> Option<Duration> {
+        self.succession.stands_at
+    }
+
+    pub fn stand_for_election(&mut self) {
+        self.succession.stands_at = None;
+        self.replica.campaign_if_in_doubt();
+    }
+
+    pub(super) fn follow_succession(
+        &mut self,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+    ) {
+        if self.replica.is_taking_office() && self.shard().is_some_and(|it| !it.is_ready_to_lead())
+        {
+            rpc.suspend_promises(cx.now + TAKING_OFFICE);
+        }
+        let (known, term) = (&mut self.succession, self.replica.term());
+        let Some(leader) = self.replica.leader() else {
+            return;
+        };
+        let has_stood =
+            std::mem::replace(&mut known.campaigns, self.replica.campaigns()) < known.campaigns;
+        let Some((former, _)) = (known.leader.replace((leader, term))).filter(|it| it.1 != term)
+        else {
+            return;
+        };
+        let has_won = leader == cx.me && has_stood;
+        counters.elections += u64::from(has_won);
+        let was_missed = (known.missed_at.take()).is_some_and(|at| cx.now < at + OUTAGE);
+        if was_missed {
+            rpc.peers.on_deposed(former, has_won, cx.now);
+        }
+        if leader == cx.me && self.shard().is_some_and(|it| !it.is_importing()) {
+            self.succession.elected_at = Some(cx.now);
+            self.announce(leader, term, cx, rpc);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! What is known of each peer: when it was last heard, whether its connection has closed, and how well it keeps its promises.
+//!
+//! A peer is *missed* once a frame that it [promised](super::pulses) is late by a margin. The margin follows how late that peer has
+//! been, and how late our own loop has: a server that was paused cannot tell who else was, and its host is like theirs.
+//! Lateness is forgotten within seconds, unless it cost a needless election. No promise to users rests on any of this.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::ServerId;
+
+/// Several times the jitter of a sound link and a loop that is not busy.
+const LEAST_MARGIN: Duration = Duration::from_millis(30);
+/// The worst of a few seconds' frames must not be exceeded by this factor in an hour's.
+const TIMES_LATENESS: u32 = 3;
+const HALF_LIFE: Duration = Duration::from_secs(3);
+/// What is assumed of a peer that has kept no promise for [`STRANGER_AFTER`]. It makes the margin about three ticks.
+const UNKNOWN_LATENESS: Duration = Duration::from_millis(80);
+const STRANGER_AFTER: Duration = Duration::from_secs(5);
+/// A longer silence was no stall, and no margin should wait it out.
+pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
+/// So a peer that stalls now and then costs one election in this long.
+const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(3600);
+const TIMES_STALL: u32 = 2;
+
+/// It has only members of the group, which bounds it.
+#[derive(Default)]
+pub(crate) struct Peers {
+    all: BTreeMap<ServerId, Peer>,
+    /// When each peer that has promised a frame should send it, by our clock.
+    promised: BTreeMap<ServerId, Duration>,
+    turn_due: Option<Duration>,
+    own_lateness: Duration,
+    /// The second longest of the remembered stalls. If two servers stall, any may.
+    common_stall: Duration,
+    ticked_at: Duration,
+    /// How many leaders that this server replaced have turned out to be only late.
+    pub needless_elections: u64,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Option<Duration>,
+    /// Its connection has closed, and it has sent nothing since.
+    is_closed: bool,
+    lateness: Duration,
+    promised_at: Option<Duration>,
+    /// When the frame was due for which it is being missed.
+    missed_since: Option<Duration>,
+    /// When it last came back from being missed, and how late.
+    came_back: Option<(Duration, Duration)>,
+    /// When it last lost an election, and how many of them this server won.
+    deposed: Option<(Duration, u64)>,
+    /// The lateness that cost a needless election, and until when that counts.
+    stall: Option<(Duration, Duration)>,
+}
+
+impl Peer {
+    /// Remembers a stall that both ended and deposed it, in either order. Returns how many elections of ours were needless.
+    fn note_any_stall(&mut self, now: Duration) -> u64 {
+        let Some((_, late)) = self.came_back.filter(|(at, _)| now < *at + OUTAGE) else {
+            return 0;
+        };
+        let Some((_, won)) = self.deposed.take().filter(|(at, _)| now < *at + OUTAGE) else {
+            return 0;
+        };
+        self.stall = Some((late.max(self.stall()), now + STALL_REMEMBERED_FOR));
+        won
+    }
+
+    fn stall(&self) -> Duration {
+        self.stall.unwrap_or_default().0
+    }
+}
+
+impl Peers {
+    /// Any frame keeps the last promise, and ends it.
+    pub fn on_frame(&mut self, from: ServerId, now: Duration) {
+        let peer = self.all.entry(from).or_default();
+        (peer.heard_at, peer.is_closed) = (Some(now), false);
+        let was_missed = peer.missed_since.is_some();
+        let due = self.promised.remove(&from).or(peer.missed_since.take());
+        let Some(late) = due
+            .map(|it| now.saturating_sub(it))
+            .filter(|it| *it < OUTAGE)
+        else {
+            return;
+        };
+        peer.lateness = peer.lateness.max(late);
+        if was_missed {
+            peer.came_back = Some((now, late));
+            self.needless_elections += peer.note_any_stall(now);
+        }
+    }
+
+    pub fn on_promise(&mut self, from: ServerId, within: Duration, now: Duration) {
+        let Some(peer) = self.all.get_mut(&from) else {
+            return;
+        };
+        if (peer.promised_at.replace(now)).is_none_or(|at| now > at + STRANGER_AFTER) {
+            peer.lateness = peer.lateness.max(UNKNOWN_LATENESS);
+        }
+        self.promised.insert(from, now + within);
+    }
+
+    pub fn on_closed(&mut self, id: ServerId) {
+        self.promised.remove(&id);
+        let peer = self.all.entry(id).or_default();
+        (peer.is_closed, peer.promised_at, peer.missed_since) = (true, None, None);
+    }
+
+    /// A log that it led has another leader, whom it did not appoint.
+    pub fn on_deposed(&mut self, id: ServerId, is_by_us: bool, now: Duration) {
+        let peer = self.all.entry(id).or_default();
+        let earlier = peer.deposed.filter(|(at, _)| now < *at + OUTAGE);
+        peer.deposed = Some((now, earlier.unwrap_or_default().1 + u64::from(is_by_us)));
+        self.needless_elections += peer.note_any_stall(now);
+    }
+
+    pub fn heard_within(&self, id: ServerId, span: Duration, now: Duration) -> bool {
+        let heard_at = self.all.get(&id).and_then(|it| it.heard_at);
+        heard_at.is_some_and(|at| now < at + span)
+    }
+
+    /// Those that have sent a frame since `since`, or then.
+    pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = ServerId> {
+        let heard = self
+            .all
+            .iter()
+            .filter(move |it| it.1.heard_at >= Some(since));
+        heard.map(|(&id, _)| id)
+    }
+
+    /// Those whose connections have closed, and that have sent nothing since.
+    pub fn closed(&self) -> impl Iterator<Item = ServerId> {
+        (self.all.iter()).filter_map(|(&id, it)| it.is_closed.then_some(id))
+    }
+
+    pub fn is_closed(&self, id: ServerId) -> bool {
+        self.all.get(&id).is_some_and(|it| it.is_closed)
+    }
+
+    /// Call it once a turn, when input has been read. `waited` is how long any may still have gone unread, and
+    /// `allowance` how late the whole group's frames are. Each peer is given once for each silence.
+    pub fn take_missed(
+        &mut self,
+        waited: Duration,
+        allowance: Duration,
+        now: Duration,
+    ) -> Vec<ServerId> {
+        let late = waited.max(now.saturating_sub(self.turn_due.unwrap_or(now)));
+        self.own_lateness = self.own_lateness.max(late.min(OUTAGE / TIMES_LATENESS));
+        if late >= OUTAGE {
+            self.promised.clear();
+        }
+        let is_missed = |id: &ServerId| now >= self.missed_at(*id) + allowance;
+        let missed = Vec::from_iter(self.promised.keys().copied().filter(is_missed));
+        for id in &missed {
+            self.all.entry(*id).or_default().missed_since = self.promised.remove(id);
+        }
+        missed
+    }
+
+    /// Takes when the next turn is due for other reasons, and returns when it is due with these too.
+    pub fn end_turn(&mut self, due: Duration, allowance: Duration, now: Duration) -> Duration {
+        let deadlines = self
+            .promised
+            .keys()
+            .map(|&id| self.missed_at(id) + allowance);
+        *(self.turn_due).insert(deadlines.fold(due, Duration::min).max(now))
+    }
+
+    fn missed_at(&self, id: ServerId) -> Duration {
+        let peer = &self.all[&id];
+        let lateness = TIMES_LATENESS * peer.lateness.max(self.own_lateness);
+        let stall = TIMES_STALL * peer.stall().max(self.common_stall);
+        self.promised[&id] + LEAST_MARGIN + lateness.max(stall)
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        // A pause shows nothing to have become better.
+        let passed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * replication::TICK);
+        let left = 1.0 - std::f32::consts::LN_2 * passed.div_duration_f32(HALF_LIFE);
+        self.own_lateness = self.own_lateness.mul_f32(left);
+        let mut longest = [Duration::ZERO; 2];
+        for (id, peer) in &mut self.all {
+            if self.promised.contains_key(id) {
+                peer.lateness = peer.lateness.mul_f32(left);
+            }
+            peer.stall.take_if(|(_, until)| now >= *until);
+            longest = [
+                longest[0].max(peer.stall()),
+                longest[1].max(longest[0].min(peer.stall())),
+            ];
+        }
+        self.common_stall = longest[1];
+    }
+}

@@ -1,0 +1,69 @@
+//! Starts the elections that replace a peer which has been missed.
+
+use std::time::Duration;
+
+use directory::ServerId;
+
+use super::Server;
+use crate::{Health, raft_group::RaftGroup};
+
+/// A candidate must sync its term, so one whose disk is this late would hold an election up.
+const PROMPT_SYNC: Duration = Duration::from_millis(60);
+
+impl Server {
+    /// Call it once a turn, before replicas send what they have.
+    pub(super) fn replace_missed_leaders(&mut self) {
+        let (now, allowance) = (self.cx.now, self.cx.congestion.allowance());
+        for peer in (self.rpc.peers).take_missed(self.load.shedder.waited(), allowance, now) {
+            self.on_missed(peer, |it| !it.replica.has_seen_stalls());
+        }
+        let is_due = |it: &RaftGroup| it.stands_at().is_some_and(|at| now >= at);
+        if self.next_candidacy.is_some_and(|at| now >= at) {
+            (self.raft_groups.replicating(is_due)).for_each(RaftGroup::stand_for_election);
+            self.plan_candidacies();
+        }
+        self.load.counters.needless_elections = self.rpc.peers.needless_elections;
+    }
+
+    /// Call it at every tick, after the replicas have had theirs. Overload explains late commits, and an election would add to it.
+    pub(super) fn replace_stalled_leaders(&mut self) {
+        if self.cx.congestion.is_severe() || self.load.shedder.is_behind() {
+            return;
+        }
+        let is_fit = self.is_fit_to_lead();
+        for raft_group in self.raft_groups.values_mut() {
+            // One that says that it is busy, or is already suspected, is left to `slow`.
+            let has_no_excuse = |leader| self.slow.has_room(leader);
+            if let Some(leader) = raft_group.replica.leader_that_has_stalled(has_no_excuse) {
+                raft_group.on_missed(leader, is_fit, &self.cx, &self.rpc);
+            }
+        }
+        self.plan_candidacies();
+    }
+
+    fn is_fit_to_lead(&self) -> bool {
+        self.slow.checks.disk.sync_lag(self.cx.now) < PROMPT_SYNC
+            && self.slowness().is_none()
+            && self.health() != Health::Stopping
+    }
+
+    /// For those replicas that `heed` it.
+    pub(super) fn on_missed(&mut self, peer: ServerId, heed: impl Fn(&RaftGroup) -> bool) {
+        let is_fit = self.is_fit_to_lead();
+        for raft_group in self.raft_groups.replicating(heed) {
+            raft_group.on_missed(peer, is_fit, &self.cx, &self.rpc);
+        }
+        self.plan_candidacies();
+    }
+
+    fn plan_candidacies(&mut self) {
+        self.next_candidacy = (self.raft_groups.values().filter_map(RaftGroup::stands_at)).min();
+    }
+
+    /// Takes when the next turn is `due` for other reasons, and returns when it is due with these too.
+    pub(super) fn watch_peers_until(&mut self, due: Duration) -> Duration {
+        let others = [self.next_candidacy, self.rpc.next_pulse()];
+        let due = others.into_iter().flatten().fold(due, Duration::min);
+        (self.rpc.peers).end_turn(due, self.cx.congestion.allowance(), self.cx.now)
+    }
+}
