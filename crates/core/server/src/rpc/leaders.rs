@@ -53,6 +53,8 @@ struct Route {
     given_up: usize,
     /// A server, usually of our own site, that is being asked in place of `to`, and since when.
     neighbour: Option<(ServerId, Duration)>,
+    /// How many neighbours have been tried since a leader last answered.
+    neighbours_tried: usize,
 
     /// The last that we heard of.
     leader: Option<ServerId>,
@@ -100,7 +102,7 @@ impl Route {
             self.deposed = Some((previous, now));
         }
         let has_changed = previous.map_or(self.given_up > 0, |previous| previous != leader);
-        (self.waiting_since, self.given_up) = (None, 0);
+        (self.waiting_since, self.given_up, self.neighbours_tried) = (None, 0, 0);
         let refused = self.refused_since.take().map(|_| Resend::Refused);
         refused.max(has_changed.then_some(Resend::All))
     }
@@ -115,13 +117,13 @@ impl Leaders {
     }
 
     /// Where to send a request now. After silence it moves on to the log's next replica. After a majority
-    /// of those it tries a `neighbour`, in case it is only our own links that are at fault.
+    /// of those it tries a `neighbour`, in case it is only our own links that are at fault. That is told how many were tried before.
     pub fn route(
         &mut self,
         log: LogId,
         placement: &Placement,
         cx: &Context,
-        neighbour: impl FnOnce() -> Option<ServerId>,
+        neighbour: impl FnOnce(usize) -> Option<ServerId>,
     ) -> ServerId {
         let (route, now) = (self.of(log), cx.now);
         let mut to = route
@@ -138,7 +140,9 @@ impl Leaders {
         } else if is_silent {
             to = route.move_on(to, placement, now);
             if route.given_up == 0 {
-                route.neighbour = neighbour().map(|neighbour| (neighbour, now));
+                route.neighbour =
+                    neighbour(route.neighbours_tried).map(|neighbour| (neighbour, now));
+                route.neighbours_tried += 1;
             }
         }
         route.to = Some(to);
