@@ -264,8 +264,15 @@ fn a_vehicle_that_has_reported_since_the_split_is_served_while_the_parent_is_cut
 #[test]
 fn a_cut_off_child_confirms_no_repeat_of_its_parents_report_though_it_has_a_later_one() {
     let (mut world, child, parent) = split_and_lose(9);
+    // It is backing off, so it must be online until its next retry has been saved.
+    let (saved, began) = (world.acked(HOLDER) + 1, world.now());
     world.inflict(Fault::Offline(HOLDER, Duration::ZERO));
-    miss_an_ack(&mut world, HOLDER);
+    world.push_reports(HOLDER, 1);
+    while world.acked(HOLDER) < saved {
+        assert!(world.now() < began + LIMIT, "it is unsaved");
+        world.run_for(Duration::from_millis(1));
+    }
+    world.inflict(Fault::Offline(HOLDER, PARKED_FOR));
     cut_off(&mut world, parent, child);
     begin_to_give_up(&mut world);
 
