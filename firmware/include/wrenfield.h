@@ -23,7 +23,7 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[584];
+    uint64_t opaque[616];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
@@ -142,10 +142,39 @@ wrenfield_status wrenfield_set_extras(wrenfield_vehicle *vehicle, const wrenfiel
 size_t wrenfield_poll_transmit(wrenfield_vehicle *vehicle, uint64_t now_ms,
                                uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES]);
 
-/* Takes any datagram that arrived. One that means nothing gives WRENFIELD_OK. An ack counts only within
- * 10 seconds of its packet; a later one at most brings the next try forward. */
+/* Takes any datagram that arrived. One that means nothing gives WRENFIELD_OK. An ack counts at once only
+ * within 10 seconds of its packet; a later one costs a handshake. */
 wrenfield_status wrenfield_receive(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
                                    size_t length);
+
+/* Other paths: with these three calls a vehicle steps round a dead server, site or NAT entry, and copies a packet whose
+ * ack is late. Without them it sends to one address from one port, and waits for routes to move. */
+typedef struct {
+    uint8_t address; /* its place in your list of the group's addresses */
+    /* Names a source port, and is not its number. Send from socket `port % WRENFIELD_SOCKETS`. If that socket last had
+     * another name, first close it, and open it on a new port. */
+    uint8_t port;
+} wrenfield_path;
+
+#define WRENFIELD_SOCKETS 4
+
+enum {
+    WRENFIELD_FIXED_PORT = 0,    /* `port` is always 0 */
+    WRENFIELD_ONE_SOCKET = 1,    /* only socket 0 is named, and it has a new port after 20 s of silence or more */
+    WRENFIELD_SEVERAL_SOCKETS = 2, /* you read them all, and may open each when it is first named */
+};
+
+/* Call it after wrenfield_init, and whenever your list changes. The first address is used whenever it works. */
+void wrenfield_set_paths(wrenfield_vehicle *vehicle, uint8_t addresses, int32_t ports);
+
+/* As wrenfield_poll_transmit, and says which way the datagram is to go. */
+size_t wrenfield_poll_transmit_on(wrenfield_vehicle *vehicle, uint64_t now_ms,
+                                  uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES], wrenfield_path *path);
+
+/* As wrenfield_receive. `path` names the address that the datagram came from and the port that it came to. It is null
+ * if the modem does not say, which can only slow a handshake down. */
+wrenfield_status wrenfield_receive_on(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
+                                      size_t length, const wrenfield_path *path);
 
 /* Call this when the modem has coverage again, and then wrenfield_poll_transmit. Retries slow down while
  * nothing is heard: to one in 8 seconds after a minute, and one in 5 minutes after three quarters of an hour. */

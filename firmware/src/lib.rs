@@ -14,7 +14,10 @@ use core::{mem::MaybeUninit, panic::PanicInfo, slice, time::Duration};
 use credentials::Credentials;
 use platform::Platform;
 use private_key::Key;
-use vehicle::{Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outcome, PushError};
+use vehicle::{
+    Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outcome, Path, Paths, Ports,
+    PushError,
+};
 
 /// What a `wrenfield_vehicle` really is.
 pub struct Vehicle {
@@ -26,7 +29,7 @@ pub struct Vehicle {
 }
 
 const _: () = assert!(
-    size_of::<Vehicle>() <= size_of::<[u64; 584]>() && align_of::<Vehicle>() <= align_of::<u64>()
+    size_of::<Vehicle>() <= size_of::<[u64; 616]>() && align_of::<Vehicle>() <= align_of::<u64>()
 );
 
 /// `wrenfield_status`: what a datagram meant or, if negative, why a call failed.
@@ -179,6 +182,17 @@ pub extern "C" fn wrenfield_send_now(vehicle: &mut Vehicle) {
     vehicle.logic.send_now();
 }
 
+/// Says how many addresses the group has, and what the host can do with its ports.
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_set_paths(vehicle: &mut Vehicle, addresses: u8, ports: i32) {
+    let ports = match ports {
+        1 => Ports::OneAtATime,
+        2 => Ports::Several,
+        _ => Ports::Fixed,
+    };
+    vehicle.logic.set_paths(Paths::new(addresses, ports));
+}
+
 /// Writes the next datagram to send, and returns its length, or 0 if none is due.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_poll_transmit(
@@ -186,12 +200,24 @@ pub extern "C" fn wrenfield_poll_transmit(
     now_ms: u64,
     datagram: &mut MaybeUninit<wire::Buffer>,
 ) -> usize {
+    wrenfield_poll_transmit_on(vehicle, now_ms, datagram, &mut MaybeUninit::uninit())
+}
+
+/// The same, and says which way it is to go.
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_poll_transmit_on(
+    vehicle: &mut Vehicle,
+    now_ms: u64,
+    datagram: &mut MaybeUninit<wire::Buffer>,
+    path: &mut MaybeUninit<Path>,
+) -> usize {
     let (now, out) = (Duration::from_millis(now_ms), datagram.write([0; _]));
     let (logic, rng) = (&mut vehicle.logic, &mut vehicle.platform);
     let transmit = match vehicle.inbox.get_mut() {
         Some(inbox) => inbox.poll_transmit(logic, now, rng, out),
         None => logic.poll_transmit(now, rng, out),
     };
+    path.write(transmit.map_or(Path::HOME, |transmit| transmit.path));
     transmit.map_or(0, |transmit| transmit.len)
 }
 
@@ -205,6 +231,20 @@ pub unsafe extern "C" fn wrenfield_receive(
     length: usize,
 ) -> Status {
     // SAFETY: the caller has promised it.
+    unsafe { wrenfield_receive_on(vehicle, now_ms, datagram, length, None) }
+}
+
+/// # Safety
+/// `datagram` must point to `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wrenfield_receive_on(
+    vehicle: &mut Vehicle,
+    now_ms: u64,
+    datagram: *const u8,
+    length: usize,
+    path: Option<&Path>,
+) -> Status {
+    // SAFETY: the caller has promised it.
     let datagram = unsafe { slice_at(datagram, length) };
     let now = Duration::from_millis(now_ms);
     let (logic, rng) = (&mut vehicle.logic, &mut vehicle.platform);
@@ -214,7 +254,7 @@ pub unsafe extern "C" fn wrenfield_receive(
         Some(Err(error)) => return error.into(),
         Some(Ok(false)) | None => {}
     }
-    let event = logic.handle_datagram(now, rng, datagram);
+    let event = logic.handle_datagram_on(path.copied(), now, rng, datagram);
     if let (Some(inbox), Ok(event)) = (inbox, &event) {
         inbox.handle_event(event);
     }

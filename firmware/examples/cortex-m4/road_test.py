@@ -1,6 +1,6 @@
 """Boots the tracker in QEMU, plays its modem, and has a real group save its reports.
 
-They must survive a flap, a rekey and a reset, and so must a command.
+They must survive a flap, a dead address, a rekey and a reset, and so must a command.
 
 Usage: road_test.py WRENFIELD HOST:PORT IMAGE.ELF NAME CREDENTIALS.BIN [KEY.PEM]
 The group must be running, and have enrolled NAME and issued a sender.
@@ -55,6 +55,7 @@ class Tracker:
         self.radio = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.radio.connect((host, int(port)))
         self.agreements, self.bytes_sent, self.has_coverage = 0, 0, True
+        self.is_home_dead = False
         self.unread_from, self.is_element_busy = None, threading.Event()
         for part in (self.uplink, self.downlink, self.secure_element):
             threading.Thread(target=part, daemon=True).start()
@@ -111,7 +112,10 @@ class Tracker:
             *frames, unfinished = (unfinished + more).split(b"\xc0")
             for frame in frames if self.has_coverage else []:
                 self.bytes_sent += len(frame)
-                self.radio.send(frame.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb"))
+                path_and_datagram = frame.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb")
+                # Both its addresses are the router's, and its port may as well stay.
+                if not (self.is_home_dead and path_and_datagram.startswith(b"\0")):
+                    self.radio.send(path_and_datagram[2:])
 
     def downlink(self):
         while datagram := self.radio.recv(4096):
@@ -155,6 +159,10 @@ before = receiver()
 command("flap", "--share", "1", "--over", "0")
 tracker.report(30)
 assert receiver() != before, "the flap did not move the tracker"
+
+tracker.is_home_dead = True
+tracker.report(3)
+tracker.is_home_dead = False
 
 command("rekey")
 # Enough to go round the outbox's ring.

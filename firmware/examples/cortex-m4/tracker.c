@@ -1,6 +1,7 @@
 /* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report,
  * and an urgent one if it starts with "!".
- * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). The modem
+ * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). The modem has
+ * one socket, and knows the group's addresses. A frame to it begins with the two bytes of a wrenfield_path. The modem
  * sends an empty frame when it has found coverage. It announces each command on its console, and the next line
  * that starts with '=' is that command's result. */
 
@@ -12,6 +13,8 @@ enum { SLIP_END = 0xc0, SLIP_ESC = 0xdb, SLIP_ESC_END = 0xdc, SLIP_ESC_ESC = 0xd
 /* A fleet that pays for its data would hold reports for far longer. */
 enum { HOLD_MS = 200 };
 
+enum { MODEMS_ADDRESSES = 2 };
+
 static wrenfield_vehicle vehicle;
 static wrenfield_inbox inbox;
 
@@ -20,17 +23,21 @@ void wrenfield_panic(void) {
     board_reset();
 }
 
+static void put_escaped(uint8_t byte) {
+    if (byte == SLIP_END || byte == SLIP_ESC) {
+        uart_put(MODEM, SLIP_ESC);
+        byte = byte == SLIP_END ? SLIP_ESC_END : SLIP_ESC_ESC;
+    }
+    uart_put(MODEM, byte);
+}
+
 static void transmit(void) {
     uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
-    for (size_t length; (length = wrenfield_poll_transmit(&vehicle, board_now_ms(), datagram));) {
-        for (size_t at = 0; at < length; at++) {
-            uint8_t byte = datagram[at];
-            if (byte == SLIP_END || byte == SLIP_ESC) {
-                uart_put(MODEM, SLIP_ESC);
-                byte = byte == SLIP_END ? SLIP_ESC_END : SLIP_ESC_ESC;
-            }
-            uart_put(MODEM, byte);
-        }
+    wrenfield_path path;
+    for (size_t length; (length = wrenfield_poll_transmit_on(&vehicle, board_now_ms(), datagram, &path));) {
+        put_escaped(path.address);
+        put_escaped(path.port);
+        for (size_t at = 0; at < length; at++) put_escaped(datagram[at]);
         uart_put(MODEM, SLIP_END);
     }
 }
@@ -105,6 +112,7 @@ int main(void) {
     require(wrenfield_init_urgent(&vehicle, &platform));
     platform = board_inbox_flash();
     require(wrenfield_init_inbox(&vehicle, &inbox, &platform));
+    wrenfield_set_paths(&vehicle, MODEMS_ADDRESSES, WRENFIELD_ONE_SOCKET);
     wrenfield_hold_for(&vehicle, HOLD_MS);
     console_say("booted", wrenfield_pending(&vehicle));
     announce_command();

@@ -1,7 +1,8 @@
 /* Sends each line of standard input as a report, and exits once all are acknowledged. It fails if damage has lost any.
  * A file stands where a tracker has flash, so what is unacknowledged is sent by the next run.
  *
- * Usage: send CREDENTIALS.BIN OUTBOX HOST PORT */
+ * Usage: send CREDENTIALS.BIN OUTBOX HOST PORT [HOST PORT]...
+ * It sends to the first address whenever that works. */
 
 #define _GNU_SOURCE
 #include <err.h>
@@ -18,13 +19,15 @@
 
 #include "wrenfield.h"
 
-enum { SECTOR_BYTES = 4096, SECTORS = 64, MAX_PATIENCE_MS = 16000 };
+enum { SECTOR_BYTES = 4096, SECTORS = 64, MAX_ADDRESSES = 8, SOCKETS = 2 * WRENFIELD_SOCKETS };
 
 static wrenfield_vehicle vehicle;
-static int outbox, group = -1, is_connected, has_lost;
-static struct addrinfo *addresses, *address;
-/* When to give up on the address in use, or 0 if it has answered since the last datagram. */
-static uint64_t move_at_ms, patience_ms = 1000;
+static int outbox, has_lost;
+static struct sockaddr_storage addresses[MAX_ADDRESSES];
+static uint8_t address_count;
+/* IPv4's, and then IPv6's. Each is opened when it is first needed. */
+static struct pollfd sockets[SOCKETS];
+static wrenfield_path last_paths[SOCKETS];
 
 void wrenfield_panic(void) { abort(); }
 
@@ -52,38 +55,39 @@ static uint64_t now_ms(void) {
     return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
 }
 
-static void connect_to_next_address(void) {
-    address = address && address->ai_next ? address->ai_next : addresses;
-    if (group >= 0) close(group);
-    group = socket(address->ai_family, SOCK_DGRAM, 0);
-    is_connected = !connect(group, address->ai_addr, address->ai_addrlen);
-}
-
-static void transmit(const uint8_t *datagram, size_t length) {
-    if (move_at_ms && now_ms() >= move_at_ms && (addresses->ai_next || !is_connected)) {
-        connect_to_next_address();
-        move_at_ms = 0;
-        if (patience_ms < MAX_PATIENCE_MS) patience_ms *= 2;
+static void look_up(const char *host, const char *port) {
+    struct addrinfo *found;
+    if (getaddrinfo(host, port, &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &found)) errx(1, "no such address");
+    for (struct addrinfo *it = found; it && address_count < MAX_ADDRESSES; it = it->ai_next) {
+        memcpy(&addresses[address_count++], it->ai_addr, it->ai_addrlen);
     }
-    if (!move_at_ms) move_at_ms = now_ms() + patience_ms;
-    /* A failure to send is what being out of coverage looks like, and is retried like any loss. */
-    send(group, datagram, length, 0);
+    freeaddrinfo(found);
 }
 
-/* Sends what is due, then waits for one datagram or for the next deadline. */
-static void step(void) {
+static void transmit(const uint8_t *datagram, size_t length, wrenfield_path path) {
+    const struct sockaddr_storage *to = &addresses[path.address];
+    int nth = (to->ss_family == AF_INET6) * WRENFIELD_SOCKETS + path.port % WRENFIELD_SOCKETS;
+    if (sockets[nth].fd < 0 || last_paths[nth].port != path.port) {
+        if (sockets[nth].fd >= 0) close(sockets[nth].fd);
+        sockets[nth].fd = socket(to->ss_family, SOCK_DGRAM, 0);
+    }
+    last_paths[nth] = path;
+    /* A failure to send is what being out of coverage looks like, and is retried like any loss. */
+    sendto(sockets[nth].fd, datagram, length, 0, (const struct sockaddr *)to, sizeof *to);
+}
+
+static void receive(int nth) {
     uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
-    size_t length;
-    while ((length = wrenfield_poll_transmit(&vehicle, now_ms(), datagram))) transmit(datagram, length);
+    struct sockaddr_storage from = {0};
+    ssize_t length = recvfrom(sockets[nth].fd, datagram, sizeof datagram, MSG_DONTWAIT, (struct sockaddr *)&from,
+                              &(socklen_t){sizeof from});
+    if (length < 0) return;
+    wrenfield_path path = last_paths[nth];
+    for (uint8_t at = 0; at < address_count; at++) {
+        if (!memcmp(&addresses[at], &from, sizeof from)) path.address = at;
+    }
 
-    uint64_t now = now_ms(), deadline = wrenfield_next_deadline(&vehicle);
-    uint64_t wait_ms = deadline > now ? deadline - now : 0;
-    if (poll(&(struct pollfd){.fd = group, .events = POLLIN}, 1, wait_ms < 1000 ? (int)wait_ms : 1000) < 1) return;
-    ssize_t received = recv(group, datagram, sizeof datagram, MSG_DONTWAIT);
-    if (received < 0) return;
-    move_at_ms = 0;
-
-    switch (wrenfield_receive(&vehicle, now_ms(), datagram, (size_t)received)) {
+    switch (wrenfield_receive_on(&vehicle, now_ms(), datagram, (size_t)length, &path)) {
     case WRENFIELD_RENUMBERED:
         warnx("the session was renumbered: %s", wrenfield_group_was_behind(&vehicle)
                                                     ? "the group lacks reports that it had acknowledged"
@@ -100,8 +104,24 @@ static void step(void) {
     if (wrenfield_too_long_for_path(&vehicle)) errx(1, "the path is too narrow for the oldest report");
 }
 
+/* Sends what is due, then waits for datagrams or for the next deadline. */
+static void step(void) {
+    uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
+    wrenfield_path path;
+    for (size_t length; (length = wrenfield_poll_transmit_on(&vehicle, now_ms(), datagram, &path));) {
+        transmit(datagram, length, path);
+    }
+
+    uint64_t now = now_ms(), deadline = wrenfield_next_deadline(&vehicle);
+    uint64_t wait_ms = deadline > now ? deadline - now : 0;
+    if (poll(sockets, SOCKETS, wait_ms < 1000 ? (int)wait_ms : 1000) < 1) return;
+    for (int nth = 0; nth < SOCKETS; nth++) {
+        if (sockets[nth].revents) receive(nth);
+    }
+}
+
 int main(int argc, char **argv) {
-    if (argc != 5) errx(2, "usage: send CREDENTIALS.BIN OUTBOX HOST PORT");
+    if (argc < 5 || argc % 2 == 0) errx(2, "usage: send CREDENTIALS.BIN OUTBOX HOST PORT [HOST PORT]...");
     wrenfield_credentials credentials;
     FILE *file = fopen(argv[1], "rb");
     if (!file || fread(&credentials, sizeof credentials, 1, file) != 1) errx(1, "cannot read %s", argv[1]);
@@ -113,8 +133,8 @@ int main(int argc, char **argv) {
     /* New flash comes erased. */
     for (uint32_t sector = lseek(outbox, 0, SEEK_END) / SECTOR_BYTES; sector < SECTORS; sector++)
         flash_erase(NULL, sector * SECTOR_BYTES);
-    if (getaddrinfo(argv[3], argv[4], &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &addresses)) errx(1, "no such address");
-    connect_to_next_address();
+    for (int at = 3; at < argc; at += 2) look_up(argv[at], argv[at + 1]);
+    for (int nth = 0; nth < SOCKETS; nth++) sockets[nth] = (struct pollfd){.fd = -1, .events = POLLIN};
 
     wrenfield_platform platform = {
         .random = random_bytes,
@@ -131,6 +151,7 @@ int main(int argc, char **argv) {
     case WRENFIELD_FOREIGN_FLASH: errx(1, "the outbox is another vehicle's, or another version's");
     default: errx(1, "the outbox cannot be used");
     }
+    wrenfield_set_paths(&vehicle, address_count, WRENFIELD_SEVERAL_SOCKETS);
 
     char *line = NULL;
     ssize_t length;

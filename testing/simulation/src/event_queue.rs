@@ -33,6 +33,7 @@ pub(crate) enum Event {
     },
     ToVehicle {
         vehicle: usize,
+        path: vehicle::Path,
         datagram: Vec<u8>,
     },
     ReportDue(usize),

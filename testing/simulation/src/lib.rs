@@ -29,6 +29,7 @@ mod network;
 mod new_sites;
 mod old_disks;
 mod operator;
+mod paths;
 mod promises;
 mod readers;
 mod recoveries;

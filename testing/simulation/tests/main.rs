@@ -37,6 +37,7 @@ mod maintenance;
 mod mandates;
 mod missing_disks;
 mod overload;
+mod paths;
 mod queries;
 mod quick_failover;
 mod regions;

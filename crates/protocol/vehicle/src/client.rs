@@ -1,7 +1,7 @@
-//! A blocking UDP client: a socket and a clock around a [`Vehicle`].
+//! A blocking UDP client: sockets and a clock around a [`Vehicle`].
 
 use std::{
-    io::{self, ErrorKind},
+    io,
     net::{SocketAddr, ToSocketAddrs},
     time::{Duration, Instant},
 };
@@ -93,7 +93,7 @@ impl ClientError {
 }
 
 impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
-    /// Binds a socket for sending to `group`. Reports that `outbox` already holds go first.
+    /// Sends to `group`. Reports that `outbox` already holds go first.
     pub fn new(
         group: SocketAddr,
         credentials: Credentials<K>,
@@ -103,14 +103,14 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     }
 
     /// Likewise for a name such as `"ingest.example:7100"`, which is looked up once, or for a slice of addresses.
-    /// It sends to one at a time, and moves to the next when that one leaves it unanswered for some seconds.
+    /// The first is home. It [steps round](Vehicle::set_paths) any that does not answer, by the others and from up to four ports.
     pub fn to_any(
         group: impl ToSocketAddrs,
         credentials: Credentials<K>,
         outbox: O,
     ) -> Result<Self, ClientError> {
         let mut client = Self::unaddressed(credentials, outbox)?;
-        client.uplink = Self::uplink_to(group)?;
+        client.set_addresses(group)?;
         Ok(client)
     }
 
@@ -121,7 +121,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             clock: HostClock::open(outbox.directory()),
             vehicle: Vehicle::new(credentials, outbox),
             inbox: None,
-            uplink: Uplink::unaddressed().map_err(ClientError::Socket)?,
+            uplink: Uplink::new().map_err(ClientError::Socket)?,
             started: Instant::now(),
         };
         // The date says where each second begins.
@@ -131,14 +131,16 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
 
     /// Sends to these addresses from now on, as [`to_any`](Self::to_any) does.
     pub fn send_to(&mut self, group: impl ToSocketAddrs) -> Result<(), ClientError> {
-        self.uplink = Self::uplink_to(group)?;
+        self.set_addresses(group)?;
         self.link_is_back();
         Ok(())
     }
 
-    fn uplink_to(group: impl ToSocketAddrs) -> Result<Uplink, ClientError> {
-        let addresses = group.to_socket_addrs();
-        (addresses.and_then(|it| Uplink::new(it.collect()))).map_err(ClientError::Socket)
+    fn set_addresses(&mut self, group: impl ToSocketAddrs) -> Result<(), ClientError> {
+        let paths =
+            (group.to_socket_addrs()).and_then(|it| self.uplink.set_addresses(it.collect()));
+        self.vehicle.set_paths(paths.map_err(ClientError::Socket)?);
+        Ok(())
     }
 
     /// The state machine inside, and through it the outbox.
@@ -254,7 +256,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             return ClientError::TooLongForPath { bytes };
         }
         ClientError::Stalled {
-            group: self.uplink.address(),
+            group: self.uplink.home(),
             unacknowledged: self.vehicle.pending(),
             patience,
         }
@@ -281,8 +283,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             (Some(inbox), now) => inbox.poll_transmit(&mut self.vehicle, now, rng, &mut buffer),
             (None, now) => self.vehicle.poll_transmit(now, rng, &mut buffer),
         } {
-            self.uplink
-                .send(&buffer[..transmit.len], self.started.elapsed());
+            self.uplink.send(&buffer[..transmit.len], transmit.path);
         }
 
         let deadline = match &self.inbox {
@@ -290,30 +291,22 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             None => self.vehicle.next_deadline(),
         };
         let until_due = deadline.map(|at| at.saturating_sub(self.started.elapsed()));
-        // A timeout of zero is an error to the socket.
-        let wait = until_due
-            .map_or(wait, |due| due.min(wait))
-            .max(Duration::from_micros(1));
-        self.uplink
-            .socket
-            .set_read_timeout(Some(wait))
-            .map_err(ClientError::Socket)?;
-        match self.uplink.socket.recv(&mut buffer) {
-            Ok(len) => {
+        let wait = until_due.map_or(wait, |due| due.min(wait));
+        match (self.uplink.receive(&mut buffer, wait)).map_err(ClientError::Socket)? {
+            None => Ok(None),
+            Some((len, path)) => {
                 let (now, datagram) = (self.started.elapsed(), &buffer[..len]);
                 if let Some(inbox) = &mut self.inbox
                     && (inbox.handle_datagram(&mut self.vehicle, now, rng, datagram))
                         .map_err(ClientError::Inbox)?
                 {
-                    self.uplink.note_answer();
                     return Ok(None);
                 }
-                let event = self.vehicle.handle_datagram(now, rng, datagram);
+                let event = self
+                    .vehicle
+                    .handle_datagram_on(Some(path), now, rng, datagram);
                 if let (Some(inbox), Ok(event)) = (&mut self.inbox, &event) {
                     inbox.handle_event(event);
-                }
-                if !matches!(event, Ok(Event::Ignored(_))) {
-                    self.uplink.note_answer();
                 }
                 match event.map_err(ClientError::Outbox)? {
                     Event::Acked(Acked {
@@ -338,16 +331,6 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                     event => Ok(Some(event)),
                 }
             }
-            Err(error) if is_passing(&error) => Ok(None),
-            Err(error) => Err(ClientError::Socket(error)),
         }
     }
-}
-
-fn is_passing(error: &io::Error) -> bool {
-    use ErrorKind::{ConnectionRefused, ConnectionReset, Interrupted, TimedOut, WouldBlock};
-    matches!(
-        error.kind(),
-        WouldBlock | TimedOut | Interrupted | ConnectionRefused | ConnectionReset
-    )
 }

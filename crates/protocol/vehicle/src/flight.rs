@@ -6,6 +6,7 @@
 //! with the same reports: on a fast, lossy link that is several times quicker, for about as many bytes.
 
 mod gaps;
+mod late;
 
 use core::{mem, ops::RangeInclusive, time::Duration};
 
@@ -14,7 +15,8 @@ use wire::{BusyReason, Epoch, Expected, Outcome, Position};
 
 use crate::{
     Path, Paths,
-    collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
+    collections::{Boxed, List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
+    copies::Copies,
     crowding::Crowding,
     mtu::Mtu,
     paths::Steering,
@@ -53,6 +55,8 @@ pub(crate) struct Flight {
     crowding: Crowding,
     pub mtu: Mtu,
     pub steering: Steering,
+    copies: Copies,
+    overtaken: Option<Boxed<late::Overtaken>>,
     /// The last preface to be answered: its short sequence number, and how many reports it told of.
     prefaced: (u16, u8),
     round_trip: RoundTrip,
@@ -77,6 +81,8 @@ pub(crate) struct Packet {
     pub plain_bytes: u16,
     pub sent_at: Duration,
     pub path: Path,
+    /// No packet had gone unanswered when it was sent.
+    pub is_first_try: bool,
     /// Every report before its first had been acknowledged, so the shard can have no gap before it.
     pub leads: bool,
     /// Its last report is an urgent one, so its end is not one that the outbox leads to.
@@ -115,6 +121,8 @@ impl Flight {
             crowding: Crowding::default(),
             mtu: Mtu::default(),
             steering: Steering::new(Paths::AS_IN_0_3),
+            copies: Copies::default(),
+            overtaken: None,
             prefaced: (0, 0),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
@@ -165,7 +173,8 @@ impl Flight {
     }
 
     pub fn timeout_at(&self) -> Option<Duration> {
-        (!self.is_empty()).then_some(self.timer)
+        let at = self.copy_at().map_or(self.timer, |at| at.min(self.timer));
+        (!self.is_empty()).then_some(at)
     }
 
     /// Whether a packet has timed out since the last answer.
@@ -210,7 +219,9 @@ impl Flight {
 
     /// Returns the path that it is to take.
     pub fn sent(&mut self, mut packet: Packet, has_backlog: bool, rng: &mut impl Rng) -> Path {
-        packet.path = (self.steering).path(self.silence.count(), packet.sent_at, rng);
+        let retries = self.silence.count().wrapping_add(self.copies.count);
+        packet.path = self.steering.path(retries, packet.sent_at, rng);
+        packet.is_first_try = retries == 0;
         // The vehicle may since have moved to a slower radio.
         if self.packets.is_empty() && self.round_trip.age(packet.sent_at) > ACK_KEY_LIFE {
             self.window = Window::NEW;
@@ -227,7 +238,10 @@ impl Flight {
         self.twin_is_due = !is_twin && has_backlog && self.twins_left > 0;
         self.twins_left -= u8::from(self.twin_is_due);
         if self.is_empty() {
-            let mut wait = self.silence.wait_in_silence(self.round_trip.timeout(), rng);
+            // Each copy after the first has had its turn at the back-off.
+            let mut failures = self.silence;
+            (1..self.copies.count).for_each(|_| failures.fail());
+            let mut wait = failures.wait_in_silence(self.round_trip.timeout(), rng);
             let has_room = !has_backlog && !packet.is_urgent && packet.expected.reports > 0;
             if has_room && self.crowding.is_crowded() {
                 wait = wait.max(PATIENT_WAIT + up_to(PATIENT_WAIT / 4, rng));
@@ -243,7 +257,10 @@ impl Flight {
     }
 
     pub fn check_timeout(&mut self, now: Duration) {
-        if self.timeout_at().is_some_and(|at| at <= now) {
+        if (self.copy_at()).is_some_and(|at| at <= now && now < self.timer) {
+            self.copies.on_copy();
+            self.go_back();
+        } else if !self.is_empty() && self.timer <= now {
             self.silence.fail();
             self.round_trip.set_slow(Duration::ZERO);
             self.oldest_was_lost(now);
@@ -300,19 +317,18 @@ impl Flight {
         open: impl Fn(&Packet) -> Option<T>,
         now: Duration,
     ) -> Option<(T, Answered)> {
-        let (index, ack) = self
-            .packets
-            .iter()
-            .enumerate()
-            .rev()
-            .find_map(|(at, it)| Some((at, open(it)?)))?;
+        let mut newest_first = self.packets.iter().enumerate().rev();
+        let Some((index, ack)) = newest_first.find_map(|(at, it)| Some((at, open(it)?))) else {
+            self.see_if_overtaken(|it| open(it).is_some(), now);
+            return None;
+        };
+        let took_a_retry = self.learn_path(index, now);
         let answered = Answered {
             packet: self.packets[index],
             index,
             was_in_flight: index >= self.abandoned,
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
-        self.steering.worked(answered.packet.path, true, now);
         if let count @ 1.. = answered.packet.prefaces {
             self.prefaced = (answered.packet.expected.end.next as u16, count);
         }
@@ -330,8 +346,7 @@ impl Flight {
         self.round_trip
             .sample(now.saturating_sub(answered.packet.sent_at), now);
         // A test that passes shows a narrow path, and not a full one.
-        (self.crowding)
-            .on_answer(self.is_unanswered() && answered.was_in_flight && !self.mtu.is_testing());
+        (self.crowding).on_answer(took_a_retry && answered.was_in_flight && !self.mtu.is_testing());
         self.silence = Backoff::NONE;
         Some((ack, answered))
     }
@@ -471,6 +486,7 @@ impl Flight {
             round_trip: self.round_trip,
             mtu: self.mtu,
             steering: self.steering,
+            copies: self.copies.forgotten(),
             retry_at: self.retry_at,
             window: self.window,
             ..Self::new()

@@ -44,6 +44,7 @@ mod age;
 mod client;
 mod clock;
 mod collections;
+mod copies;
 mod crowding;
 #[cfg(feature = "std")]
 mod disk;

@@ -2,7 +2,7 @@
 //!
 //! Any server takes any packet, and a second copy is harmless. So a vehicle need not wait for routes to leave a dead server
 //! or site. Another port has ECMP pick another server, and leaves a bad NAT entry behind. Another address leads to other
-//! sites.
+//! sites. See `journal/stepping-round-a-dead-path.md`.
 
 use core::time::Duration;
 
@@ -17,8 +17,13 @@ const RENEW_AFTER: u8 = 8;
 /// To replace an only port loses every answer that is on its way, so that waits for longer than the slowest round trip.
 const RENEW_THE_ONLY_PORT_AFTER: u8 = 16;
 
+/// And this where answers are known to take so long that a new port would lose some.
+const RENEW_ON_A_SLOW_LINK_AFTER: u8 = 32;
+const SLOW_FROM: Duration = Duration::from_secs(4);
+
 /// The way that one datagram goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(C)]
 pub struct Path {
     /// Its place in the list of the group's addresses.
     pub address: u8,
@@ -94,6 +99,9 @@ pub(crate) struct Steering {
     socket: u8,
     /// How often each socket's port has been replaced.
     renewals: [u8; Ports::SOCKETS],
+    /// Retries since any answer came.
+    unheard: u8,
+    is_slow: bool,
     /// The further address to try first: the last that worked, or one drawn at random, so that a site's vehicles spread out. 0 until then.
     spare: u8,
     /// While it is away, when to try home again.
@@ -109,6 +117,8 @@ impl Steering {
             address: 0,
             socket: 0,
             renewals: [0; _],
+            unheard: 0,
+            is_slow: false,
             spare: 0,
             home_at_s: 0,
             is_trying_home: false,
@@ -144,12 +154,13 @@ impl Steering {
             0 => 0,
             nth => 1 + (u32::from(self.spare) + nth - 2) % u32::from(count - 1),
         };
-        let (step, renews) = match self.paths.ports {
-            Ports::Fixed => (0, false),
-            Ports::OneAtATime => (0, retries.is_multiple_of(RENEW_THE_ONLY_PORT_AFTER)),
+        self.unheard = self.unheard.wrapping_add(1);
+        let renews = self.needs_a_new_port();
+        let step = match self.paths.ports {
+            Ports::Fixed | Ports::OneAtATime => 0,
             // Never the one that last worked, where a slow link's answers may be heading.
-            Ports::Several if retries.is_multiple_of(RENEW_AFTER) => (1, true),
-            Ports::Several => (1 + earlier / count, false),
+            Ports::Several if renews => 1,
+            Ports::Several => 1 + earlier / count,
         };
         let socket = self.socket.wrapping_add(step) % Ports::SOCKETS as u8;
         let renewals = &mut self.renewals[usize::from(socket)];
@@ -161,6 +172,19 @@ impl Steering {
         self.on(self.address, self.socket)
     }
 
+    fn needs_a_new_port(&self) -> bool {
+        let each = |retries| self.unheard.is_multiple_of(retries);
+        match self.paths.ports {
+            Ports::Fixed => false,
+            _ if self.is_slow => each(RENEW_ON_A_SLOW_LINK_AFTER),
+            Ports::OneAtATime => each(RENEW_THE_ONLY_PORT_AFTER),
+            // With one address, only a port can leave a dead server, and all four may lead there.
+            Ports::Several => {
+                each(RENEW_AFTER) || self.paths.addresses <= 1 && matches!(self.unheard, 4 | 6)
+            }
+        }
+    }
+
     fn on(&self, address: u8, socket: u8) -> Path {
         let renewals = self.renewals[usize::from(socket) % Ports::SOCKETS];
         Path {
@@ -169,16 +193,30 @@ impl Steering {
         }
     }
 
-    /// A datagram that took `path` has been answered. `was_a_mere_loss` says that nothing else seemed wrong with the one before.
-    pub fn worked(&mut self, path: Path, was_a_mere_loss: bool, now: Duration) {
+    pub fn on_round_trip(&mut self, took: Duration) {
+        self.is_slow = took >= SLOW_FROM;
+    }
+
+    pub fn is_trying_home(&self) -> bool {
+        self.is_trying_home
+    }
+
+    /// Whether there are other paths, and none is known to be the right one.
+    pub fn fans_out(&self) -> bool {
+        (self.paths.addresses > 2 || self.paths.ports == Ports::Several) && !self.is_trying_home
+    }
+
+    /// A datagram that took `path` has been answered.
+    pub fn worked(&mut self, path: Path, now: Duration) {
         if path.address >= self.paths.addresses.max(1) {
             return;
         }
+        self.unheard = 0;
         let home_failed_again = core::mem::take(&mut self.is_trying_home);
         if path.address != 0 && self.address == 0 {
-            let stay_s = match was_a_mere_loss && !home_failed_again {
-                true => STAY_AFTER_A_LOSS_S,
-                false => STAY_S,
+            let stay_s = match home_failed_again {
+                true => STAY_S,
+                false => STAY_AFTER_A_LOSS_S,
             };
             self.home_at_s = (now.as_secs() as u32).saturating_add(stay_s);
         }

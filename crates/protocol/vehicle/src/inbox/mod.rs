@@ -316,7 +316,7 @@ impl<S: InboxStore> Inbox<S> {
         };
         self.exchange.forget(&header);
         vehicle.on_mail_reply(&header);
-        vehicle.steering().worked(path, true, now);
+        vehicle.steering().worked(path, now);
         let was_a_fetch = self.next_request().is_some_and(|it| it.fetch.is_some());
         (self.waiting, self.wants_to_check) = (reply.waiting, false);
         // The exchange begins anew whenever the request changes, so this answers a copy of the present one.

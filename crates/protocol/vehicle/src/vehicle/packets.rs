@@ -221,6 +221,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             plain_bytes,
             sent_at: now,
             path: Default::default(),
+            is_first_try: true,
             leads: start.next == front || is_opening,
             is_urgent,
             is_lone: reports == 1 && !is_opening,

@@ -3,7 +3,7 @@
 use std::{fs, net::UdpSocket, thread, time::Instant};
 
 use wire::MAX_DATAGRAM_BYTES;
-use wrenfield_vehicle::{Client, ClientError, DiskOutbox};
+use wrenfield_vehicle::{Client, ClientError, DiskOutbox, MemoryOutbox};
 
 use crate::{
     group::Group,
@@ -85,4 +85,34 @@ fn time_across_a_reboot_ages_a_report_only_if_the_wall_clock_is_trusted() {
         let made_s = deliver(client, group, socket).session.made[0].0;
         assert_eq!((made_s / -3600.0).round(), f64::from(u8::from(is_trusted)));
     }
+}
+
+/// Bug 3022.
+#[test]
+fn it_gets_through_though_its_first_address_is_silent_and_its_first_four_ports_are_never_answered()
+{
+    let mut group = Group::new(1, HOUR);
+    let [silent, socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let addresses = [&silent, &socket].map(|it| it.local_addr().unwrap());
+    let mut client = Client::to_any(&addresses[..], group.enroll(), MemoryOutbox::new(1)).unwrap();
+    client.push(b"a position").unwrap();
+
+    let server = thread::spawn(move || {
+        let (began, mut buffer, mut stuck) = (Instant::now(), [0; MAX_DATAGRAM_BYTES], Vec::new());
+        while let Ok((length @ 1.., from)) = socket.recv_from(&mut buffer) {
+            if !stuck.contains(&from) && stuck.len() < 4 {
+                stuck.push(from);
+            }
+            if !stuck.contains(&from) {
+                for reply in group.receive(&buffer[..length], began.elapsed()) {
+                    socket.send_to(&reply, from).unwrap();
+                }
+            }
+        }
+        group.session.saved
+    });
+    client.flush(secs(120)).unwrap();
+    silent.send_to(&[], addresses[1]).unwrap();
+
+    assert_eq!(server.join().unwrap(), [b"a position"]);
 }

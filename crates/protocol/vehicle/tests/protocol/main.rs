@@ -17,6 +17,7 @@ mod inbox;
 mod leaked_keys;
 mod narrow_paths;
 mod overload;
+mod paths;
 mod radio_bill;
 mod radios;
 mod rekeys;

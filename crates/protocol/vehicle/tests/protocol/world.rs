@@ -8,7 +8,9 @@ use std::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{MAX_DATAGRAM_BYTES, Reply, Ticket};
-use wrenfield_vehicle::{Acked, Event, MemoryOutbox, Outbox, Outcome, Sent, Vehicle};
+use wrenfield_vehicle::{
+    Acked, Event, MemoryOutbox, Outbox, Outcome, Path, Paths, Ports, Sent, Vehicle,
+};
 
 use crate::group::Group;
 
@@ -27,6 +29,10 @@ pub const fn secs(count: u64) -> Duration {
 pub struct Link {
     pub extra: Duration,
     pub jitter: Duration,
+    /// The mean of a further delay that is exponential, as a radio's own retries are.
+    pub tail: Duration,
+    /// Whether a path leads nowhere.
+    pub is_dead: Option<fn(Path) -> bool>,
     pub loss: f64,
     pub duplicate: f64,
     /// The chance of being held for a further 200 ms.
@@ -47,6 +53,8 @@ impl Link {
     pub const AWFUL: Self = Self {
         extra: ms(0),
         jitter: ms(40),
+        tail: ms(0),
+        is_dead: None,
         loss: 0.1,
         duplicate: 0.1,
         reorder: 0.1,
@@ -64,6 +72,7 @@ impl Link {
 pub struct Transmission {
     pub at: Duration,
     pub what: Sent,
+    pub path: Path,
     pub bytes: Vec<u8>,
 }
 
@@ -93,7 +102,12 @@ pub struct World {
     seed: u64,
     radio_is_free_at: Duration,
     waiting: VecDeque<(Duration, Vec<u8>)>,
-    travelling: BTreeMap<(Duration, u64), (Towards, Vec<u8>)>,
+    travelling: BTreeMap<(Duration, u64), (Towards, Path, Vec<u8>)>,
+    paths: Paths,
+    /// The port that each socket has now.
+    open: [u8; Ports::SOCKETS],
+    /// That of the last datagram to reach the group.
+    return_path: Path,
     nonces: HashSet<(Ticket, u16)>,
 }
 
@@ -118,6 +132,9 @@ impl World {
             radio_is_free_at: Duration::ZERO,
             waiting: VecDeque::new(),
             travelling: BTreeMap::new(),
+            paths: Paths::AS_IN_0_3,
+            open: [0; _],
+            return_path: Path::HOME,
             nonces: HashSet::new(),
         }
     }
@@ -131,6 +148,13 @@ impl World {
         world.sent.clear();
         world.events.clear();
         world
+    }
+
+    /// It keeps them through reboots.
+    pub fn with_paths(mut self, paths: Paths) -> Self {
+        self.paths = paths;
+        self.vehicle.set_paths(paths);
+        self
     }
 
     pub fn push(&mut self, length: usize) {
@@ -175,6 +199,7 @@ impl World {
             .map(|index| (self.now, outbox.with_report(index, <[u8]>::to_vec).unwrap()));
         self.waiting = held.collect();
         self.vehicle = Vehicle::new(self.group.enroll(), outbox);
+        self.vehicle.set_paths(self.paths);
     }
 
     pub fn reboot(&mut self) {
@@ -182,6 +207,7 @@ impl World {
         let urgent = self.vehicle.take_urgent_outbox();
         let (credentials, outbox) = std::mem::replace(&mut self.vehicle, placeholder).into_parts();
         self.vehicle = Vehicle::new(credentials, outbox);
+        self.vehicle.set_paths(self.paths);
         if let Some(urgent) = urgent {
             self.vehicle.set_urgent_outbox(urgent).unwrap();
         }
@@ -246,9 +272,13 @@ impl World {
 
     /// Hands the vehicle a datagram at once, whoever made it.
     pub fn deliver(&mut self, datagram: &[u8]) -> Event {
+        self.deliver_on(None, datagram)
+    }
+
+    fn deliver_on(&mut self, path: Option<Path>, datagram: &[u8]) -> Event {
         let event = self
             .vehicle
-            .handle_datagram(self.now, &mut self.rng, datagram)
+            .handle_datagram_on(path, self.now, &mut self.rng, datagram)
             .unwrap();
         if let Event::Acked(Acked {
             released,
@@ -289,12 +319,14 @@ impl World {
                 );
             }
             let bytes = buffer[..transmit.len].to_vec();
+            self.open[transmit.path.socket()] = transmit.path.port;
             if (self.link.loses_every).is_none_or(|it| !self.sent.len().is_multiple_of(it)) {
-                self.carry(Towards::Group, &bytes);
+                self.carry(Towards::Group, transmit.path, &bytes);
             }
             self.sent.push(Transmission {
                 at: self.now,
                 what: transmit.sent,
+                path: transmit.path,
                 bytes,
             });
         }
@@ -332,9 +364,14 @@ impl World {
             .filter(|_| arrival == Some(due))
             .map(|it| it.remove());
         let replies: Vec<Reply> = match arrived {
-            Some((Towards::Group, bytes)) => self.group.receive(&bytes, due),
-            Some((Towards::Vehicle, bytes)) => {
-                self.deliver(&bytes);
+            Some((Towards::Group, path, bytes)) => {
+                self.return_path = path;
+                self.group.receive(&bytes, due)
+            }
+            Some((Towards::Vehicle, path, bytes)) => {
+                if self.open[path.socket()] == path.port {
+                    self.deliver_on(Some(path), &bytes);
+                }
                 Vec::new()
             }
             None => self.group.answer_held(due),
@@ -342,12 +379,12 @@ impl World {
         if !self.link.loses_all_replies {
             replies
                 .iter()
-                .for_each(|reply| self.carry(Towards::Vehicle, reply));
+                .for_each(|reply| self.carry(Towards::Vehicle, self.return_path, reply));
         }
         true
     }
 
-    fn carry(&mut self, towards: Towards, bytes: &[u8]) {
+    fn carry(&mut self, towards: Towards, path: Path, bytes: &[u8]) {
         let Link {
             extra,
             jitter,
@@ -358,6 +395,9 @@ impl World {
             ..
         } = self.link;
         self.datagrams += 1;
+        if self.link.is_dead.is_some_and(|is_dead| is_dead(path)) {
+            return;
+        }
         let mut leaves_at = self.now;
         if let (Towards::Group, Some((kbit_s, queue))) = (towards, self.link.radio) {
             if self.radio_is_free_at > self.now + queue {
@@ -377,14 +417,17 @@ impl World {
             } else {
                 ms(0)
             };
-            let at = leaves_at + ms(50) + extra + jitter.mul_f64(self.rng.random()) + held;
+            let mut at = leaves_at + ms(50) + extra + jitter.mul_f64(self.rng.random()) + held;
+            if !self.link.tail.is_zero() {
+                at += (self.link.tail).mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
+            }
             let order = self
                 .travelling
                 .range((at, 0)..=(at, u64::MAX))
                 .next_back()
                 .map_or(0, |((_, n), _)| n + 1);
             self.travelling
-                .insert((at, order), (towards, bytes.to_vec()));
+                .insert((at, order), (towards, path, bytes.to_vec()));
         }
     }
 }

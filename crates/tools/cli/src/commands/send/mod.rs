@@ -130,7 +130,7 @@ pub struct Identity {
     /// Its credentials, as `enroll` wrote them, if they are not in the group's directory
     #[arg(long, value_name = "FILE")]
     credentials: Option<PathBuf>,
-    /// The group's address. Each address of a name is tried in turn [default: its router's]
+    /// The group's address. Further addresses of a name are used while its first does not answer [default: its router's]
     #[arg(long, value_name = "HOST:PORT")]
     to: Option<String>,
     /// This machine's clock is right when it boots, so reports that wait through a reboot are aged by the time that it was off

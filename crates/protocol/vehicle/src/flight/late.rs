@@ -1,0 +1,81 @@
+//! Copies a packet whose ack is late, and learns from whichever is answered.
+//!
+//! A copy is a retry that comes early: a new packet with the same reports. It cuts no window and earns no back-off.
+
+use core::{mem, time::Duration};
+
+use wire::MAX_DATAGRAM_BYTES;
+
+use super::{Flight, Packet, SPARING_AFTER_BUSY};
+use crate::{collections::boxed, timing::Backoff};
+
+/// A first try whose retry was answered before it. A slow group answers both at once, and either may arrive first.
+pub(super) struct Overtaken {
+    packet: Packet,
+    was_refunded: bool,
+}
+
+impl Flight {
+    /// When what is in flight is to be copied, if it is.
+    pub(super) fn copy_at(&self) -> Option<Duration> {
+        let oldest = self.in_flight().next()?;
+        let was_lately_refused =
+            !self.retry_at.is_zero() && oldest.sent_at < self.retry_at + SPARING_AFTER_BUSY;
+        // A backlog's delay is of its own making, and its losses show as gaps.
+        let is_one_packet = self.bytes() as usize <= MAX_DATAGRAM_BYTES
+            && self.in_flight().all(|it| it.load.in_flight == 0);
+        let may_copy = self.steering.paths().copies_early
+            && is_one_packet
+            && !was_lately_refused
+            && (self.silence, self.refusals) == (Backoff::NONE, Backoff::NONE)
+            && (oldest.is_urgent || !self.crowding.is_crowded())
+            && !self.is_filling
+            && !self.mtu.is_testing()
+            && self.mtu.too_long().is_none();
+        let wait = || (self.copies).wait(oldest.is_urgent, self.steering.fans_out());
+        Some(oldest.sent_at + may_copy.then(wait)??)
+    }
+
+    /// Call it when the packet at `index` has been answered. Says whether the network seems to have lost one before it.
+    pub(super) fn learn_path(&mut self, index: usize, now: Duration) -> bool {
+        let packet = self.packets[index];
+        let was_copied = mem::take(&mut self.copies.count) > 0;
+        let was_lost = self.is_unanswered() || was_copied && !packet.is_first_try;
+        // That home is still dead says nothing of the radio.
+        let is_news = !self.steering.is_trying_home();
+        self.steering.worked(packet.path, now);
+        self.steering
+            .on_round_trip(now.saturating_sub(packet.sent_at));
+        if was_copied && packet.leads && !self.is_unanswered() {
+            // It has not been given up on, so a refusal of it is not stale.
+            self.abandoned = self.abandoned.min(index);
+        }
+        if packet.is_first_try {
+            self.copies.sample(now.saturating_sub(packet.sent_at));
+            self.overtaken = None;
+        } else if was_lost {
+            if was_copied {
+                self.copies.refund(!is_news);
+            }
+            let is_its_first_try = |it: &&Packet| it.is_first_try && it.leads;
+            self.overtaken = (self.packets[..index].iter().rfind(is_its_first_try)).map(|it| {
+                boxed(Overtaken {
+                    packet: *it,
+                    was_refunded: was_copied,
+                })
+            });
+        }
+        was_lost && is_news
+    }
+
+    /// Call it for an ack that answers no packet in flight. If it answers the overtaken one, that one's path was sound.
+    pub(super) fn see_if_overtaken(&mut self, answers: impl Fn(&Packet) -> bool, now: Duration) {
+        if let Some(it) = self.overtaken.take_if(|it| answers(&it.packet)) {
+            if it.was_refunded {
+                self.copies.undo_refund();
+            }
+            self.copies.sample(now.saturating_sub(it.packet.sent_at));
+            self.steering.worked(it.packet.path, now);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+# A vehicle steps round a dead server or site
+
+## The problem
+
+Routes take 1 to 10 s to leave a dead server or site, and its vehicles waited for that and then for their own back-off: 1.5 and 11 s at p99. A spike that sent up to three copies by other
+paths cut that to 0.2 to 0.4 s, but sent 4.2 packets a report when every disk was slow. A vehicle also kept one port for life, so one bad NAT entry silenced it for 843 s (bug 3022).
+
+Nothing on the wire changes. Any server takes any packet, and a copy is an ordinary retry with its own packet number, so its ack also says which path worked.
+
+## How it was measured
+
+The simulation, with 15 servers in five sites 8 to 32 ms apart, a radio of 40 to 60 ms, and 1,500 vehicles that report every 1 to 5 s. Routes take 10 s. Every site announces home, and sites take the
+three further addresses in turn. Power is cut, so nothing tells the other servers. Servers were forced to the batch interval that they use at peak, which gives a p99 of 97 ms in calm. Each cell is one run.
+
+Reports of the first second also wait for an election, which no vehicle can hurry. So these are the victims' p99 in the worst *later* second, in ms.
+
+| Design | A server | A site | Two sites | Packets a report in the first 8 s of slow disks |
+|---|---|---|---|---|
+| 0.3.0 | 10,705 | 10,793 | 10,779 | 1.39 |
+| Other paths, but only at timeouts (at light load) | 885 | 905 | 1,521 | 1.39 |
+| Early copies, one at a time | 350 | 352 | 469 | 1.89 |
+| The same, if the vehicle knew which address leads to its own site | 249 | 236 | 460 | 1.88 |
+| One at a time, half as far apart | 338 | 288 | 345 | 1.89 |
+| **Two at once, and then a third** | 235 to 355 | **236** | **346** | 1.91 |
+| The third a quarter sooner | 228 to 336 | 237 | 314 | 1.92 |
+| One address, and other ports | 826 to 934 | 10,570 | 10,876 | 1.91 |
+
+A server has 30 to 60 victims' reports in a second, so its p99 is their slowest.
+
+**Two at once does as well as knowing.** And there is no cheap way to know. Round trips differ by 8 to 36 ms between sites, under as much noise, and a vehicle has only a few samples a minute. An ack's nonce names a server but not its site.
+A hint from the server would be a change to the wire.
+
+**The third copy is not sent sooner.** On a steady radio three quarters of the threshold is less than a round trip, so it went every time.
+
+**With one address,** all three spare ports lead to the dead server once in 27 times. Those vehicles waited up to 9.3 s, until a port was replaced at the eighth retry. It is now also replaced at the fourth and sixth.
+
+## When a packet is late
+
+At light load the batch interval spreads round trips evenly from 45 to 160 ms, and a bad radio gives them a long tail. The first wants a narrow margin and the second a wide one.
+Bytes are over 0.3.0's, on a 100 ms radio with an exponential tail of 20 ms and 2% loss each way.
+
+| Threshold, from the last 8 round trips | A site's victims at light load | Bytes over 2,000 reports | Over a boot's first 24 |
+|---|---|---|---|
+| The second slowest, half the spread, and 27%. Always two at once | 316 | 1.014 | 1.070 |
+| **The same, but one copy first for 80 acks after a loss** | **308** | **1.011** | **1.049** |
+| The slowest, half the spread, and 12% | 333 | 1.012 | 1.061 |
+| The slowest, the whole spread, and 27% | not run | 1.006 | 1.017 |
+| The slowest, 1.25 times its distance from the mean, and 15% | 408 | 1.012 | 1.043 |
+| The same with 1.75 | 405, and some waited 826 | 1.014 | 1.029 |
+
+A wide margin reaches the 250 ms timeout, and then there are no copies at all. I had expected the distance from the mean to tell the two shapes apart. With so few samples it did not.
+
+The newest round trip always counts, with a quarter added, so one slow answer stops the next report's copies. After that it is left out if it was the slowest, or a failover would blunt the vehicle for the next fault.
+
+### A quiet group
+
+Below 100 reports a second for each server, one ack in twenty takes 60 ms more than the rest, which eight samples seldom show. There the choice above sent 1.06 to 1.08 packets a report for minutes, until the budget was spent.
+A floor allows for that: the quickest round trip, plus 1.25 times as much or 100 ms. These ran with 5,000 vehicles and no forced interval, and the quiet group had 800.
+
+| The floor holds back | Quiet group: packets a report in its second 30 s | A server: the whole fleet's p99 | A site's victims | Two sites' |
+|---|---|---|---|---|
+| Nothing (1,500 vehicles, forced) | 1.057 | 218 | 236 | 346 |
+| Every first copy | 1.014 to 1.022 | 269 | 288 | 397 |
+| The first copy, while in debt | 1.036 | not run | not run | not run |
+| **That, and otherwise the second copy** | **1.026 to 1.028** | 228 to 263 | **295** | **352** |
+
+With 5,000 vehicles calm costs 1.003. In the first second, which includes the election, the whole fleet's p99 was 280, 407 and 467 ms, and the victims' 477, 453 and 495.
+
+## The budget
+
+A copy costs what 80 acks earn, up to a debt of 8. That bounds needless copies at 1.25%, and the spike's 4.2 cannot come back. Debt above 3 widens the margin, so a jittery radio keeps some budget for a real fault.
+
+A copy that is answered in place of its first try is free, since a retry would have followed. That alone would be wrong in a slow group, which answers every copy at once: a copy's ack often wins, and the vehicle would take its refund,
+learn too short a round trip and leave home. So it keeps the overtaken packet, and undoes all three if that is answered too.
+
+| Radio: round trip, mean tail, loss each way | Bytes | Mean wait | Bytes over a boot's first 24 reports |
+|---|---|---|---|
+| 100 ms, 3 ms, 0.1% | 1.002 | 0.999 | 1.002 |
+| 100 ms, 10 ms, 0.5% | 1.007 | 0.991 | 1.014 |
+| 100 ms, 20 ms, 2% | 1.012 | 0.991 | 1.047 |
+| 100 ms, 50 ms, 5% | 1.011 | 0.988 | 1.077 |
+| 600 ms, 100 ms, 2% | 1.009 | 0.990 | 1.035 |
+| 2 s, 300 ms, 2% | 1.001 | 1.001 | 0.998 |
+| 8 s, 500 ms, 2% | 0.994 | 0.997 | 0.995 |
+| 20 s, 1 s, 2% | 0.975 | 1.020 | 0.951 |
+
+The last column misses the aim of 1.02 on bad radios. It is the first debt, of at most 8 packets a boot. A vehicle that began with no credit would meet its first fault with no copies.
+
+At 20 s, replacing a port after every 8 retries lost answers and made reports wait 37% longer. Counting from the last answer on any path left 11%, and waiting for 32 on a slow link left 2%.
+
+## What bounds the slow disks
+
+The aim was 1.3 packets a report. When every sync turns 200 ms late, acks take 400 to 900 ms, and 0.3.0 itself sends 1.39 for the first 8 s. To its vehicle, the first report after that looks just like one sent to a dark site, until
+well after the copies must have gone. So every design above spends about two more packets a vehicle, once: 1.9 to 2.0 over 8 s, 1.27 to 1.30 over 30 s, and then none.
+
+Only the server can tell the two apart. It could send a receipt for a packet that it has held for too long, which would also spare the copies that a leader's death draws. That is a new datagram, sent just when a server is
+overloaded, and a second reply to one packet. It was not tried.
+
+## Going home
+
+A lone loss moves a vehicle for only 2 s, or lossy radios would keep much of a fleet away from home. If home fails again it is tried every 30 s, with a single copy to the address that worked.
