@@ -64,7 +64,7 @@ The lettered items are what this journal had left open, accepted or unexplained.
 | 33, H3 | Large reads hold up fresh reports on narrow links | Fixed but for a link that narrows amid heavy reading, which is open: [590](bug-590-fresh-reports-wait-in-some-floods.md) |
 | H4 | Syncs that vary slow a backlog down (also in 33) | Fixed, but open on a disk that is always flushing: [731](bug-731-syncs-that-vary-pass-for-lag.md) |
 | 34 | One storm in 1,000 fails, and two seeds were never traced | Fixed for seed 605559: [940](bug-940-no-ack-for-9-s-after-a-storm.md). Seed 604945 is [590](bug-590-fresh-reports-wait-in-some-floods.md), shown at b816d14c: with reads stopped during its flood the worst wait is 0.2 s, and with reads but no backlog it is still 2.9 s |
-| 35 | A radio with a round trip over 10 s is never acknowledged | Fixed for reports. Open for commands, renumbering and some urgent reports: [847](bug-847-a-slow-radio-was-never-acknowledged.md) |
+| 35 | A radio with a round trip over 10 s is never acknowledged | Fixed: [847](bug-847-a-slow-radio-was-never-acknowledged.md) |
 | 36 | No replica can join a shard of several million vehicles | Fixed: [1578](bug-1578-a-very-large-shard-took-no-replica.md) |
 | 37, O9 | `restore` holds every disk's log in memory, and passes a region's reports through its machine | No bug, argued: it breaks no promise, and one that runs out of memory can be run again on a larger machine (P144). Its memory was not measured |
 | 38 | One vehicle over its quota, or one shard down, holds up a whole bridge | No bug, argued: the guide gives the stall, and its settings for the broker lose nothing |

@@ -257,6 +257,7 @@ pub unsafe extern "C" fn wrenfield_receive_on(
     let event = logic.handle_datagram_on(path.copied(), now, rng, datagram);
     if let (Some(inbox), Ok(event)) = (inbox, &event) {
         inbox.handle_event(event);
+        inbox.settle(logic, now);
     }
     if let Ok(Event::Acked(acked)) = &event {
         vehicle.platform.hand_over(acked.extras());

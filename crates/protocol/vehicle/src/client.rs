@@ -307,6 +307,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                     .handle_datagram_on(Some(path), now, rng, datagram);
                 if let (Some(inbox), Ok(event)) = (&mut self.inbox, &event) {
                     inbox.handle_event(event);
+                    inbox.settle(&self.vehicle, now);
                 }
                 match event.map_err(ClientError::Outbox)? {
                     Event::Acked(Acked {

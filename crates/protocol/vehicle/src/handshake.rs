@@ -29,6 +29,8 @@ struct Pending {
     due: Duration,
     /// Made when the first hello is sent, so a handshake that is called off costs no curve work.
     initiator: Option<Boxed<Initiator>>,
+    /// When the initiator was made. No welcome that opens is older.
+    began: Duration,
     /// That of the last hello, or of the cookie that the next answers. A cookie is good only for the port that it came to.
     path: Path,
     /// Hellos since a server last answered.
@@ -72,6 +74,7 @@ impl Handshakes {
             boxed(Pending {
                 due: at.max(self.not_before),
                 initiator: None,
+                began: Duration::ZERO,
                 path: Path::HOME,
                 silence: Backoff::NONE,
                 refusals: Backoff::NONE,
@@ -131,12 +134,17 @@ impl Handshakes {
         }
         if pending.initiator.is_none() {
             pending.initiator = initiate(Secret::random(rng)).map(boxed);
+            pending.began = now;
         }
         Some(Transmit {
             len: pending.initiator.as_ref()?.hello.write(out),
             sent: Sent::Hello,
             path: pending.path,
         })
+    }
+
+    pub fn began(&self) -> Duration {
+        self.pending.as_ref().map_or(Duration::ZERO, |it| it.began)
     }
 
     /// The path that an answer has most likely come by.

@@ -5,12 +5,13 @@
 use core::{ops::Range, time::Duration};
 
 use rand::Rng;
-use wire::{Header, MAX_DATAGRAM_BYTES, MAX_ENVELOPE_BYTES, PIECE_OVERHEAD_BYTES, Piece};
+use wire::{Header, MAX_DATAGRAM_BYTES, MAX_ENVELOPE_BYTES, PIECE_OVERHEAD_BYTES, Piece, Waiting};
 
 use crate::{
     Path,
     paths::Steering,
-    timing::{Backoff, up_to},
+    timing::{Backoff, RoundTrip, up_to},
+    vehicle::Doubt,
 };
 
 /// An envelope is fetched in whole blocks, and one fits the narrowest path.
@@ -35,7 +36,24 @@ pub(super) struct Asked {
     is_awaited: bool,
 }
 
+impl Asked {
+    /// An answer that comes now may be forged with a key that has been replaced.
+    pub fn is_late(&self, now: Duration) -> bool {
+        now > self.sent_at + ACK_KEY_LIFE
+    }
+}
+
+/// What a reply has said, beside the bytes of its piece.
+#[derive(Clone, Copy)]
+pub(super) struct Said {
+    pub waiting: Waiting,
+    /// If a piece was taken, whether it completed the envelope.
+    pub is_whole: Option<bool>,
+}
+
 pub(super) struct Exchange {
+    /// The last of some late replies. Nothing is done on their word, or asked, until a welcome bears them out.
+    pub late: Option<(Doubt, Said)>,
     /// Newest first.
     asked: [Option<Asked>; BLOCKS],
     /// When the next round begins, unless this one is answered first.
@@ -64,6 +82,7 @@ fn bits(blocks: Range<usize>) -> u8 {
 impl Exchange {
     pub fn new(retry_at: Duration) -> Self {
         Self {
+            late: None,
             asked: [None; _],
             next_round: Duration::ZERO,
             round_began: Duration::ZERO,
@@ -89,7 +108,7 @@ impl Exchange {
     pub fn next_range(
         &mut self,
         length: usize,
-        timeout: Duration,
+        round_trip: RoundTrip,
         steering: &mut Steering,
         now: Duration,
         rng: &mut impl Rng,
@@ -104,7 +123,8 @@ impl Exchange {
             self.is_narrow |= is_probing;
             self.rounds_in_vain = self.rounds_in_vain.saturating_add(1);
             self.round_began = now;
-            self.next_round = now + self.silence.wait_in_silence(timeout, rng);
+            let wait = self.silence.wait_in_silence(round_trip.timeout(), rng);
+            self.next_round = now + wait.max(round_trip.slow() * 5 / 4);
             self.path = steering.path(self.silence.count(), now, rng);
             self.silence.fail();
             self.unasked = bits(0..length.div_ceil(BLOCK_BYTES)) & !self.have;
@@ -135,10 +155,16 @@ impl Exchange {
         });
     }
 
-    /// Those whose answers can still be believed.
-    pub fn asked(&self, now: Duration) -> impl Iterator<Item = Asked> {
-        let asked = self.asked.iter().flatten().copied();
-        asked.filter(move |it| now <= it.sent_at + ACK_KEY_LIFE)
+    pub fn asked(&self) -> impl Iterator<Item = Asked> {
+        self.asked.iter().flatten().copied()
+    }
+
+    /// Forgets all that late replies may have had a part in.
+    pub fn drop_late(&mut self) {
+        if self.late.take().is_some() {
+            (self.envelope, self.have) = (None, 0);
+            self.go_again();
+        }
     }
 
     /// No second answer to that packet counts.

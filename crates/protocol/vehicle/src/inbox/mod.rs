@@ -6,7 +6,7 @@ mod store;
 
 use core::time::Duration;
 
-use exchange::{Asked, Exchange};
+use exchange::{Exchange, Said};
 use rand::CryptoRng;
 pub use record::InboxRecord;
 use record::Stage;
@@ -19,7 +19,7 @@ use wire::{
     SessionId, Waiting,
 };
 
-use crate::{Event, Outbox, Transmit, Vehicle};
+use crate::{Event, Outbox, Transmit, Vehicle, vehicle::Doubt};
 
 /// Storage that has failed is not tried again for this long.
 const STORAGE_RETRY: Duration = Duration::from_secs(5);
@@ -157,7 +157,8 @@ impl<S: InboxStore> Inbox<S> {
     ) -> Option<Duration> {
         let its = vehicle.next_deadline();
         let awaits_a_ticket = !vehicle.is_connected() && its.is_some();
-        let ours = (!self.is_idle() && !awaits_a_ticket).then(|| self.exchange.due_at());
+        let is_asking = !self.is_idle() && self.exchange.late.is_none();
+        let ours = (is_asking && !awaits_a_ticket).then(|| self.exchange.due_at());
         its.into_iter().chain(ours).min()
     }
 
@@ -169,6 +170,11 @@ impl<S: InboxStore> Inbox<S> {
         rng: &mut impl CryptoRng,
         out: &mut Buffer,
     ) -> Option<Transmit> {
+        self.settle(vehicle, now);
+        if let Some((doubt, _)) = self.exchange.late {
+            vehicle.ask_about(doubt, rng);
+            return vehicle.poll_transmit(now, rng, out);
+        }
         if !self.is_idle() {
             vehicle.connect();
         }
@@ -186,16 +192,14 @@ impl<S: InboxStore> Inbox<S> {
     ) -> Result<bool, S::Error> {
         match Datagram::parse(datagram) {
             Ok(Datagram::Mail(sealed)) => {
-                let taken =
-                    self.on_reply(vehicle, &sealed, now)
-                        .and_then(|is_whole| match is_whole {
-                            Some(true) => self.on_envelope(vehicle, now).map(|()| true),
-                            _ => Ok(is_whole.is_some()),
-                        });
-                taken.inspect_err(|_| self.exchange = Exchange::new(now + STORAGE_RETRY))
+                let Some(said) = self.on_reply(vehicle, &sealed, now) else {
+                    return Ok(false);
+                };
+                said.map_or(Ok(()), |it| self.believe(vehicle, it, now))?;
+                Ok(true)
             }
             Ok(Datagram::Ack(sealed)) => {
-                let answered = self.exchange.asked(now).find_map(|asked| {
+                let answered = self.exchange.asked().find_map(|asked| {
                     let (header, packet_number) = (asked.header, asked.header.packet_number);
                     let key = (sealed.may_answer(packet_number)).then(|| vehicle.ack_key(&header));
                     let expected = Expected {
@@ -203,11 +207,16 @@ impl<S: InboxStore> Inbox<S> {
                         reports: 0,
                         end: Default::default(),
                     };
-                    Some((header, sealed.open(&key??, &expected).ok()?))
+                    Some((asked, sealed.open(&key??, &expected).ok()?))
                 });
-                if let Some((header, ack)) = answered {
+                if let Some((asked @ exchange::Asked { header, .. }, ack)) = answered {
                     self.exchange.forget(&header);
-                    if let Outcome::Busy { retry_ms, .. } = ack.outcome {
+                    if asked.is_late(now) {
+                        // A new ticket cures any refusal but Busy.
+                        if !matches!(ack.outcome, Outcome::Busy { .. }) {
+                            vehicle.ask_about(Doubt::new(&header, now), rng);
+                        }
+                    } else if let Outcome::Busy { retry_ms, .. } = ack.outcome {
                         self.exchange.pause(retry_ms, now, rng);
                     } else if vehicle.on_mail_refused(&header, ack, now, rng) {
                         self.exchange.go_again();
@@ -216,7 +225,7 @@ impl<S: InboxStore> Inbox<S> {
                 Ok(answered.is_some())
             }
             Ok(Datagram::Expired { echo, key }) => {
-                let asked = self.exchange.asked(now).find(|it| it.echo == echo);
+                let asked = self.exchange.asked().find(|it| it.echo == echo);
                 asked.inspect(|it| vehicle.on_mail_expired(&it.header, key, now, rng));
                 Ok(asked.is_some())
             }
@@ -236,6 +245,24 @@ impl<S: InboxStore> Inbox<S> {
             }
             Event::Welcomed { .. } => self.exchange.go_again(),
             _ => {}
+        }
+    }
+
+    /// With a round trip over 10 s, replies are believed only once a welcome has borne them out. Call this after
+    /// [`handle_event`](Self::handle_event), or a command that they have brought is not ready until the next poll.
+    /// If the store fails, they are asked for again.
+    pub fn settle<O: Outbox, K: PrivateKey>(&mut self, vehicle: &Vehicle<O, K>, now: Duration) {
+        let Some((doubt, said)) = self.exchange.late else {
+            return;
+        };
+        match vehicle.bears_out(doubt) {
+            Some(true) => {
+                self.exchange.late = None;
+                self.exchange.go_again();
+                let _ = self.believe(vehicle, said, now);
+            }
+            Some(false) => self.exchange.drop_late(),
+            None => {}
         }
     }
 
@@ -276,8 +303,8 @@ impl<S: InboxStore> Inbox<S> {
         let is_due = vehicle.is_connected() && self.exchange.due_at() <= now;
         let is_a_fetch = self.next_request().filter(|_| is_due)?.fetch.is_some();
         let length = if is_a_fetch { self.waiting.bytes() } else { 0 };
-        let (timeout, steering) = (vehicle.timeout(), vehicle.steering());
-        let range = (self.exchange).next_range(length, timeout, steering, now, rng);
+        let (round_trip, steering) = (vehicle.round_trip(), vehicle.steering());
+        let range = (self.exchange).next_range(length, round_trip, steering, now, rng);
         let receipt = self.next_request()?.receipt;
         let digest = (receipt.filter(|_| self.rejected.is_none())).and_then(|_| {
             Some(
@@ -298,47 +325,72 @@ impl<S: InboxStore> Inbox<S> {
         Some(transmit)
     }
 
-    /// `None` if it answers nothing. Otherwise, whether it completes an envelope.
+    /// `None` if it answers nothing. Otherwise what it says, if that can be believed at once.
     #[inline(never)] // As for `poll_request`.
     fn on_reply<O: Outbox, K: PrivateKey>(
         &mut self,
         vehicle: &mut Vehicle<O, K>,
         sealed: &SealedMail<'_>,
         now: Duration,
-    ) -> Result<Option<bool>, S::Error> {
-        let asked = (self.exchange.asked(now))
+    ) -> Option<Option<Said>> {
+        let (asked, key) = (self.exchange.asked())
             .filter(|it| it.header.packet_number == sealed.packet_number)
-            .find_map(|it| Some((it, vehicle.ack_key(&it.header)?)));
+            .find_map(|it| Some((it, vehicle.ack_key(&it.header)?)))?;
         let scratch = &mut [0; _];
-        let opened = asked.and_then(|(it, key)| Some((it, sealed.open(&key, scratch).ok()?)));
-        let Some((Asked { header, path, .. }, reply)) = opened else {
-            return Ok(None);
+        let reply = sealed.open(&key, scratch).ok()?;
+        self.exchange.forget(&asked.header);
+        vehicle.steering().worked(asked.path, now);
+        let doubt = if asked.is_late(now) {
+            vehicle.on_late_mail_reply(now - asked.sent_at);
+            let doubt = (self.exchange.late).map_or(Doubt::new(&asked.header, now), |it| it.0);
+            if !doubt.covers(&asked.header, now) {
+                return Some(None);
+            }
+            Some(doubt)
+        } else {
+            vehicle.on_mail_reply(&asked.header);
+            self.exchange.drop_late();
+            None
         };
-        self.exchange.forget(&header);
-        vehicle.on_mail_reply(&header);
-        vehicle.steering().worked(path, now);
+        let takes_pieces = self.rejected.is_none() && self.record.stage() == Stage::Idle;
+        let piece = (reply.piece)
+            .filter(|it| takes_pieces && (16..=MAX_ENVELOPE_BYTES).contains(&it.total.into()));
+        let said = Said {
+            waiting: reply.waiting,
+            is_whole: piece
+                .map(|it| (self.exchange).take(&it, self.record.envelope_mut(it.total.into()))),
+        };
+        self.exchange.late = doubt.map(|it| (it, said));
+        Some(doubt.is_none().then_some(said))
+    }
+
+    /// If the store fails, it is as if the reply had been lost.
+    #[inline(never)] // As for `poll_request`.
+    fn believe<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &Vehicle<O, K>,
+        said: Said,
+        now: Duration,
+    ) -> Result<(), S::Error> {
         let was_a_fetch = self.next_request().is_some_and(|it| it.fetch.is_some());
-        (self.waiting, self.wants_to_check) = (reply.waiting, false);
+        (self.waiting, self.wants_to_check) = (said.waiting, false);
         // The exchange begins anew whenever the request changes, so this answers a copy of the present one.
-        match (self.rejected.take(), self.record.stage(), reply.piece) {
-            (Some(_), ..) => {}
-            (_, Stage::Open, _) => self.has_told = true,
-            (_, Stage::Done, _) => {
+        let stored = match (self.rejected.take(), self.record.stage(), said.is_whole) {
+            (None, Stage::Done, _) => {
                 self.record.envelope_mut(MAX_ENVELOPE_BYTES).fill(0);
-                self.enter(Stage::Idle)?;
+                self.enter(Stage::Idle)
             }
-            (_, Stage::Idle, Some(piece))
-                if (16..=MAX_ENVELOPE_BYTES).contains(&piece.total.into()) =>
-            {
-                let envelope = self.record.envelope_mut(piece.total.into());
-                return Ok(Some(self.exchange.take(&piece, envelope)));
-            }
+            (None, Stage::Idle, Some(true)) => self.on_envelope(vehicle, now),
+            (None, Stage::Idle, Some(false)) => Ok(()),
             // One waits that the server cannot give yet, so it goes on backing off.
-            _ if was_a_fetch && reply.waiting.bytes() > 0 => return Ok(Some(false)),
-            _ => {}
-        }
-        self.begin_anew();
-        Ok(Some(false))
+            (None, Stage::Idle, None) if was_a_fetch && said.waiting.bytes() > 0 => Ok(()),
+            (rejected, stage, _) => {
+                self.has_told |= rejected.is_none() && stage == Stage::Open;
+                self.begin_anew();
+                Ok(())
+            }
+        };
+        stored.inspect_err(|_| self.exchange = Exchange::new(now + STORAGE_RETRY))
     }
 
     #[inline(never)] // As for `poll_request`.

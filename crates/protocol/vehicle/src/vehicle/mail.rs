@@ -11,7 +11,11 @@ use wire::{
 };
 
 use super::{HANDSHAKE_SPREAD, Stage, Vehicle};
-use crate::{Outbox, Path, Sent, Transmit, paths::Steering, timing::up_to};
+use crate::{
+    Outbox, Path, Sent, Transmit,
+    paths::Steering,
+    timing::{RoundTrip, up_to},
+};
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     pub(crate) fn trusted_key(&self) -> SignedHandshakeKey {
@@ -28,8 +32,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.flight.steering.last_to_work()
     }
 
-    pub(crate) fn timeout(&self) -> Duration {
-        self.flight.round_trip().timeout()
+    pub(crate) fn round_trip(&self) -> RoundTrip {
+        self.flight.round_trip()
+    }
+
+    pub(crate) fn on_late_mail_reply(&mut self, took: Duration) {
+        self.flight.on_slow_round_trip(took);
     }
 
     pub(crate) fn steering(&mut self) -> &mut Steering {

@@ -1,6 +1,9 @@
 //! The inbox against a server that offers whatever it likes, on flash that loses its power.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -128,6 +131,46 @@ impl Bench {
     fn offer(&mut self, envelope: &[u8]) -> Option<Handled> {
         self.inbox.check();
         self.run(envelope)
+    }
+
+    /// Runs over a link with this round trip, until `is_done`. `on_its_way` is called as each reply leaves the group.
+    fn run_slowly(
+        &mut self,
+        envelope: &[u8],
+        round_trip: Duration,
+        on_its_way: fn(&mut Self),
+        is_done: fn(&Self) -> bool,
+    ) -> bool {
+        let (mut replies, give_up) = (VecDeque::new(), self.now + secs(900));
+        while !is_done(self) && self.now < give_up {
+            self.now += ms(50);
+            let (now, out) = (self.now, &mut [0; _]);
+            while let Some(sent) =
+                (self.inbox).poll_transmit(&mut self.vehicle, now, &mut self.rng, out)
+            {
+                let datagram = &out[..sent.len];
+                if let Some((reply, _)) = self.group.answer_inbox(datagram, envelope, now) {
+                    replies.push_back((now + round_trip, reply));
+                    on_its_way(self);
+                } else {
+                    let answers = self.group.receive(datagram, now).into_iter();
+                    replies.extend(answers.map(|it| (now + round_trip, it.to_vec())));
+                }
+            }
+            assert!(
+                self.inbox
+                    .next_deadline(&self.vehicle)
+                    .is_none_or(|at| at > now)
+            );
+            while let Some((_, reply)) = replies.pop_front_if(|it| it.0 <= now) {
+                let (vehicle, rng) = (&mut self.vehicle, &mut self.rng);
+                if !(self.inbox.handle_datagram(vehicle, now, rng, &reply)).unwrap() {
+                    let event = vehicle.handle_datagram(now, rng, &reply).unwrap();
+                    self.inbox.handle_event(&event);
+                }
+            }
+        }
+        is_done(self)
     }
 
     fn finish(&mut self) {
@@ -609,4 +652,44 @@ fn a_vehicle_that_knows_the_date_rejects_what_has_expired() {
 
     assert_eq!(bench.offer(&stale), Some(Handled::Expired));
     assert_eq!(bench.offer(&fresh), Some(Handled::Received));
+}
+
+/// Bug 847.
+#[test]
+fn a_command_is_fetched_and_finished_on_a_link_whose_replies_all_come_too_late() {
+    for (seed, round_trip) in (0..9).zip([11, 14, 20].into_iter().cycle()) {
+        let mut bench = Bench::new(seed);
+        let (envelope, round_trip) = (bench.sign(command(1, 5000, &[7; 1024])), secs(round_trip));
+        bench.inbox.check();
+
+        assert!(bench.run_slowly(
+            &envelope,
+            round_trip,
+            |_| {},
+            |it| it.inbox.command().is_some()
+        ));
+        assert_eq!(bench.inbox.command().unwrap().command.payload, [7; 1024]);
+        bench.inbox.finish(b"done").unwrap();
+        assert!(bench.run_slowly(&[], round_trip, |_| {}, |it| it.inbox.is_idle()));
+    }
+}
+
+#[test]
+fn a_late_reply_whose_key_has_been_replaced_brings_no_command_and_ends_no_receipt() {
+    let rekey = |it: &mut Bench| it.group.rekey(it.now);
+    let mut bench = Bench::new(1);
+    let envelope = bench.sign(command(1, 5000, b"unlock"));
+    bench.inbox.check();
+    assert!(!bench.run_slowly(&envelope, secs(11), rekey, |it| {
+        it.inbox.command().is_some()
+    }));
+
+    assert!(bench.run_slowly(
+        &envelope,
+        secs(11),
+        |_| {},
+        |it| it.inbox.command().is_some()
+    ));
+    bench.inbox.finish(b"done").unwrap();
+    assert!(!bench.run_slowly(&[], secs(11), rekey, |it| it.inbox.is_idle()));
 }

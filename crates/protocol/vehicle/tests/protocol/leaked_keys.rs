@@ -5,7 +5,14 @@ use wire::{
 };
 use wrenfield_vehicle::{Event, Ignored, Outbox, Sent};
 
-use crate::world::{HOUR, Link, World, secs};
+use crate::world::{HOUR, Link, World, ms, secs};
+
+const NONCE: AckNonce = AckNonce {
+    salt: [0; 3],
+    prefix: Prefix(0),
+    grant: 0,
+    counter: 0,
+};
 
 /// Makes a report, and keeps its packet from the group.
 pub fn intercept_packet(world: &mut World) -> (Header, Expected) {
@@ -24,18 +31,12 @@ pub fn ack(expected: Expected, clock: Option<Clock>, extras: &Extras<'_>, key: &
         position: expected.end,
         saved_now: expected.reports,
     };
-    let nonce = AckNonce {
-        salt: [0; 3],
-        prefix: Prefix(0),
-        grant: 0,
-        counter: 0,
-    };
     Ack {
         packet_number: expected.packet_number,
         outcome,
         clock,
     }
-    .seal_with(extras, expected.reports, key, nonce)
+    .seal_with(extras, expected.reports, key, NONCE)
 }
 
 /// Whether the vehicle takes a forged ack. The world itself would fail the test if it saw one taken.
@@ -247,9 +248,9 @@ fn the_handshake_that_a_late_forgery_draws_erases_nothing() {
     assert_eq!(world.vehicle.pending(), 1);
 }
 
+/// Bug 847.
 #[test]
-#[should_panic = "the outbox never emptied"]
-fn known_issue_847_a_vehicle_is_renumbered_on_a_link_whose_acks_all_come_too_late() {
+fn a_vehicle_is_renumbered_on_a_link_whose_acks_all_come_too_late() {
     let mut world = World::connected(1, HOUR);
     let earlier = world.vehicle.outbox().clone();
     world.report_every(secs(1), 3);
@@ -259,4 +260,51 @@ fn known_issue_847_a_vehicle_is_renumbered_on_a_link_whose_acks_all_come_too_lat
 
     world.report_every(secs(1), 1);
     world.drain();
+    assert_eq!(world.acks().filter(|it| it.renumbered.is_some()).count(), 1);
+}
+
+#[test]
+fn a_late_opening_ack_is_believed_only_if_a_later_welcome_shows_that_its_key_had_not_been_replaced()
+{
+    for (has_rekeyed, is_welcome_older) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::new(1, HOUR);
+        world.push(100);
+        world.run_for(ms(99));
+        world.link = Link::DOWN;
+        world.run_for(ms(2));
+        let (header, opening) = world.vehicle.remembered().last().unwrap();
+        let leaked = world.vehicle.ack_key(&header).unwrap();
+        let welcome_to_its_next_hello = |world: &mut World| {
+            world.sent.clear();
+            world.run_for(secs(4));
+            let hello = world.sent.iter().find(|it| it.what == Sent::Hello).unwrap();
+            world.group.receive(&hello.bytes, world.now).remove(0)
+        };
+        let older = is_welcome_older.then(|| {
+            let echo = world.sent.last().unwrap().bytes.last_chunk().unwrap();
+            let key = world.group.enroll().handshake_key.id();
+            world.deliver(&wire::Reply::expired(wire::Tag(*echo), key));
+            welcome_to_its_next_hello(&mut world)
+        });
+        if has_rekeyed {
+            world.group.rekey(world.now);
+        }
+        world.run_for(secs(11));
+
+        let position = wire::Position::default().after(b"forged");
+        let forged = Ack {
+            packet_number: opening.packet_number,
+            outcome: Outcome::Saved {
+                position,
+                saved_now: 0,
+            },
+            clock: None,
+        };
+        world.deliver(&forged.seal(1, &leaked, NONCE));
+        let welcome = older.unwrap_or_else(|| welcome_to_its_next_hello(&mut world));
+        world.deliver(&welcome);
+
+        let is_believed = world.vehicle.outbox().position() == Some(position);
+        assert_eq!(is_believed, !has_rekeyed);
+    }
 }
