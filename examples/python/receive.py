@@ -18,22 +18,23 @@ POLL_S = 0.05
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("credentials", type=argparse.FileType(), help="as `wrenfield enroll` wrote them")
-    parser.add_argument("address", help="the group's HOST:PORT")
+    parser.add_argument("address", nargs="+", help="the group's HOST:PORT, and any further ones")
     arguments = parser.parse_args()
 
     inbox = Inbox(is_waiting=True)
-    vehicle = Vehicle(Credentials.from_json(json.load(arguments.credentials)), inbox=inbox)
-    host, _, port = arguments.address.rpartition(":")
-    link, progressed = Uplink(host.strip("[]"), port), time.monotonic()
+    link, progressed = Uplink(arguments.address), time.monotonic()
+    credentials = Credentials.from_json(json.load(arguments.credentials))
+    vehicle = Vehicle(credentials, inbox=inbox, addresses=len(link.addresses))
     while inbox.request():
         now = time.monotonic()
         if vehicle.revoked or now - progressed > PATIENCE_S:
             sys.exit("this vehicle is revoked" if vehicle.revoked else "no answer; is the group running?")
         while datagram := vehicle.poll(now):
-            link.send(datagram)
-        is_ready = select.select([link], [], [], POLL_S)[0]
-        if is_ready and (reply := vehicle.receive(link.receive(), time.monotonic())):
-            link.send(reply)
+            link.send(datagram, vehicle.way)
+        if select.select([link], [], [], POLL_S)[0]:
+            datagram, way = link.receive()
+            if reply := vehicle.receive(datagram, time.monotonic(), way):
+                link.send(reply, vehicle.way)
         if command := inbox.command:
             print(f"{command.sender}: {command.payload.decode(errors='replace')}", flush=True)
             inbox.finish(b"printed")

@@ -20,16 +20,18 @@ VEHICLE_IS_BEHIND = "is another device using these credentials?"
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("credentials", type=argparse.FileType(), help="as `wrenfield enroll` wrote them")
-    parser.add_argument("address", help="the group's HOST:PORT")
+    parser.add_argument("address", nargs="+", help="the group's HOST:PORT, and any further ones")
     parser.add_argument("--declare", type=int, help="16 bits that say what this vehicle supports")
     parser.add_argument("--hold", type=float, default=0, help="seconds that a line may wait for others")
     parser.add_argument("--urgent", type=str.encode, help="lines that start with this go first")
     arguments = parser.parse_args()
 
     credentials = Credentials.from_json(json.load(arguments.credentials))
-    vehicle = Vehicle(credentials, declaration=arguments.declare, hold_s=arguments.hold)
-    host, _, port = arguments.address.rpartition(":")
-    deliver(vehicle, Uplink(host.strip("[]"), port), arguments.urgent)
+    link = Uplink(arguments.address)
+    vehicle = Vehicle(
+        credentials, declaration=arguments.declare, hold_s=arguments.hold, addresses=len(link.addresses)
+    )
+    deliver(vehicle, link, arguments.urgent)
 
 
 def deliver(vehicle, link, urgent_prefix=None):
@@ -46,10 +48,12 @@ def deliver(vehicle, link, urgent_prefix=None):
             why = "the path drops the oldest" if vehicle.oldest_is_too_long() else "is the group running?"
             sys.exit(f"{held} reports are not acknowledged after {PATIENCE_S} s; {why}")
         while datagram := vehicle.poll(now):
-            link.send(datagram)
+            link.send(datagram, vehicle.way)
         ready = select.select(sources, [], [], POLL_S)[0]
-        if link in ready and (reply := vehicle.receive(link.receive(), time.monotonic())):
-            link.send(reply)
+        if link in ready:
+            datagram, way = link.receive()
+            if reply := vehicle.receive(datagram, time.monotonic(), way):
+                link.send(reply, vehicle.way)
         if vehicle.mismatches != mismatches:
             mismatches = vehicle.mismatches
             why = GROUP_IS_BEHIND if vehicle.group_was_behind else VEHICLE_IS_BEHIND

@@ -27,9 +27,9 @@ def saved(position):
 
 
 class Rules(unittest.TestCase):
-    def setUp(self, position=START):
+    def setUp(self, position=START, reports=300, addresses=None):
         vectors = read_vectors()
-        self.vehicle = Vehicle(credentials_in(vectors), [b"x" * 100] * 300, position)
+        self.vehicle = Vehicle(credentials_in(vectors), [b"x" * 100] * reports, position, addresses=addresses)
         with patch("vehicle.Handshake", partial(Handshake, ephemeral_key=b"\x06" * 32)):
             self.vehicle.poll(0)
         self.vehicle.receive(vectors["welcome"], 0)
@@ -51,6 +51,64 @@ class Rules(unittest.TestCase):
         self.assertIsNone(self.vehicle.poll(60))
         self.answer(first, BUSY_FOR_A_MINUTE, 90)
         self.send(91)
+
+    def test_a_late_opening_ack_renumbers_it_only_if_a_later_welcome_has_the_same_epoch(self):
+        theirs = Position().after(b"another's")
+        for steps_later, is_believed in (0, True), (1, False):
+            self.setUp(Position().after(b"ours"))
+            packet = self.send(0)
+            self.answer(packet, saved(theirs), 11)
+            with patch("vehicle.Handshake", partial(Handshake, ephemeral_key=b"\x06" * 32)):
+                self.assertEqual(kind_of(self.vehicle.poll(13)), Kind.HELLO)
+            epoch = self.grant.clock.epoch._replace(step=packet.epoch.step + steps_later)
+            later = replace(self.grant, clock=self.grant.clock._replace(epoch=epoch))
+            with patch("vehicle.Grant.parse", return_value=later):
+                self.vehicle.receive(read_vectors()["welcome"], 24)
+            self.assertEqual(self.vehicle.position == theirs, is_believed)
+
+    def settle(self, addresses):
+        """It has learnt that a round trip takes 0.1 s."""
+        self.setUp(reports=0, addresses=addresses)
+        for now in range(10, 20):
+            self.report(now, 0.1)
+
+    def report(self, now, took):
+        self.vehicle.push(b"x")
+        packet = self.send(now)
+        self.answer(packet, saved(packet.end), now + took)
+
+    def test_a_late_packet_is_copied_to_each_further_address_and_the_one_that_works_is_kept_for_30_s(self):
+        self.settle(addresses=4)
+        self.vehicle.push(b"x")
+        tried = [(self.send(20 + 0.13 * nth), self.vehicle.way) for nth in range(4)]
+        self.assertEqual(sorted(way.address for _, way in tried), [0, 1, 2, 3])
+        self.assertIsNone(self.vehicle.poll(20.6))
+        packet, way = tried[2]
+        self.answer(packet, saved(packet.end), 20.6)
+        for now, address in (50, way.address), (51, 0):
+            self.report(now, 0.1)
+            self.assertEqual(self.vehicle.way.address, address)
+
+    def test_needless_copies_stop_and_none_follows_a_refusal(self):
+        self.settle(addresses=4)
+        copies = 0
+        for now in range(20, 40):
+            self.vehicle.push(b"x")
+            packet = self.send(now)
+            copies += bool(self.vehicle.poll(now + 0.13))
+            self.answer(packet, saved(packet.end), now + 0.1)
+        self.assertEqual(copies, 8)
+
+        self.settle(addresses=4)
+        self.vehicle.push(b"x")
+        self.answer(self.send(20), BUSY_FOR_A_MINUTE, 20.1)
+        self.assertIsNone(self.vehicle.poll(79))
+
+    def test_a_long_silence_brings_a_port_that_it_has_never_used(self):
+        self.settle(addresses=1)
+        self.vehicle.push(b"x")
+        ports = [(self.send(20 + 3 * nth), self.vehicle.way.port)[1] for nth in range(9)]
+        self.assertEqual(ports, [0, 1, 2, 3, 0, 1, 2, 3, 5])
 
     def test_a_clock_puts_the_time_back_only_with_a_later_step(self):
         packet = self.send(0)

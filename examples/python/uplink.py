@@ -1,40 +1,42 @@
-"""A UDP socket that tries each address of a name in turn, and stays with one that answers."""
+"""The group's addresses, and the UDP sockets that a vehicle's datagrams leave from."""
 
 import contextlib
-import itertools
+import selectors
 import socket
-import time
 
-MAX_PATIENCE_S = 16
+from steering import SOCKETS, Way
 
 
 class Uplink:
-    def __init__(self, host: str, port: str) -> None:
-        routes = []
-        for family, kind, _, _, address in socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM):
-            with contextlib.suppress(OSError):  # This machine may lack the family.
-                routes.append((socket.socket(family, kind), address))
-        if not routes:
-            raise OSError(f"this machine can reach no address of {host}")
-        self._routes = itertools.cycle(routes)
-        self._socket, self._address = next(self._routes)
-        self._patience_s = 1
-        self._move_at: float | None = None
+    def __init__(self, names: list[str]) -> None:
+        """Each is HOST:PORT, and gives all the addresses that it has. The first of all is home."""
+        self.addresses = []
+        for host, _, port in (name.rpartition(":") for name in names):
+            found = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_DGRAM)
+            self.addresses += [(family, address) for family, _, _, _, address in found]
+        self._selector = selectors.DefaultSelector()
+        self._sockets: dict[tuple[int, int], tuple[socket.socket, int]] = {}
 
     def fileno(self) -> int:
-        return self._socket.fileno()
+        return self._selector.fileno()
 
-    def send(self, datagram: bytes) -> None:
-        now = time.monotonic()
-        if self._move_at is not None and now >= self._move_at:
-            self._socket, self._address = next(self._routes)
-            self._patience_s, self._move_at = min(2 * self._patience_s, MAX_PATIENCE_S), None
-        if self._move_at is None:
-            self._move_at = now + self._patience_s
+    def send(self, datagram: bytes, way: Way) -> None:
+        family, address = self.addresses[way.address]
+        place = (family, way.port % SOCKETS)
         # No route is what being out of coverage looks like. It is a loss, and is retried as one.
         with contextlib.suppress(OSError):
-            self._socket.sendto(datagram, self._address)
+            old, port = self._sockets.get(place, (None, None))
+            if port != way.port:
+                self._sockets[place] = (socket.socket(family, socket.SOCK_DGRAM), way.port)
+                self._selector.register(self._sockets[place][0], selectors.EVENT_READ, place)
+                if old:
+                    self._selector.unregister(old)
+                    old.close()
+            self._sockets[place][0].sendto(datagram, address)
 
-    def receive(self) -> bytes:
-        self._move_at = None
-        return self._socket.recv(2048)
+    def receive(self) -> tuple[bytes, Way | None]:
+        """Waits for a datagram, and says which way it came, if it is from one of the group's addresses."""
+        udp, port = self._sockets[self._selector.select()[0][0].data]
+        datagram, sender = udp.recvfrom(2048)
+        listed = (Way(nth, port) for nth, (_, address) in enumerate(self.addresses) if address == sender)
+        return datagram, next(listed, None)

@@ -15,6 +15,7 @@ from crowding import CROWDED_RETRY_S, Crowding
 from handshake import Handshake
 from inbox import WAITING
 from path import SHORT_BYTES, Path
+from steering import Steering, Way
 from wire import Clock, Extra, Grant, KeyId, Kind, Outcome, Position, steps_between
 
 FIRST_RETRY_S = 0.4
@@ -31,6 +32,7 @@ MAX_STEPS_A_TICKET = 15
 ACK_KEY_LIFE_S = 10
 REMEMBERED_PACKETS = 64
 HANDSHAKE_AFTER_A_LATE_ACK_S = 2
+CALM_AFTER_BUSY_S = 2
 
 
 @dataclass
@@ -45,7 +47,9 @@ class Ticket:
     remembered: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
     prefaces: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
     prefaced: int = -1  # the last sequence number whose preface has been answered
+    ways: dict = field(default_factory=dict)  # by the numbers of the remembered packets
     had_late_ack: bool = False  # since the last welcome, or the last ack in time
+    late: tuple | None = None  # an answer that came before the next hello is made: its packet, and its body
     told_busy: set = field(default_factory=set)  # the numbers of packets whose Busy has been obeyed
 
     def epoch(self, now):
@@ -81,11 +85,13 @@ class Vehicle:
         inbox=None,
         urgent_end=None,
         newest=None,
+        addresses=None,
     ):
         """After a reboot, pass the `held`, `urgent`, `urgent_end`, `newest` and `position` that were stored.
 
         A declaration is 16 bits. A report may wait `hold_s` for others to share its packet.
-        With an `inbox`, it takes commands.
+        With an `inbox`, it takes commands. Given how many `addresses` the group has, it steps round a dead
+        path: send each datagram by the `way` that it has just then.
         """
         self.credentials = credentials
         self.held = deque(held)  # not yet acknowledged, oldest first
@@ -110,6 +116,9 @@ class Vehicle:
         self._kept_back = 0  # how many of the newest reports wait for that
         self._first_retry_s = FIRST_RETRY_S
         self._path = Path()
+        self._steering = Steering(addresses) if addresses else None
+        self.way = self._hello_way = Way()
+        self._retries, self._copy_at = 0, inf
         self._in_flight = None  # the latest packet, until there is news of it
         self._quiet_until = 0.0  # as Busy asked. Nothing cuts it short
         self._held_and_sent = len(self.held)
@@ -160,19 +169,24 @@ class Vehicle:
             self._drop_ticket()
         if now >= max(self._handshake_due, self._hellos.due):
             self._handshake = self._handshake or Handshake(self.credentials)
+            self._hello_way = self._steer(self._hellos.count, now)
             self._hellos.sent(now)
             self._may_answer_cookie = self._may_heed_busy = True
             return self._handshake.hello()
         has_work = self.ticket and (self.ticket.opened_at is None or self.due() or self._request())
-        if has_work and now >= max(self._packets.due, self._quiet_until, self._crowded_until):
+        if has_work and now >= max(
+            min(self._packets.due, self._copy_at), self._quiet_until, self._crowded_until
+        ):
             return self._next_packet(now)
         return None
 
-    def receive(self, datagram, now):
-        """Gives a datagram to send at once, or None."""
+    def receive(self, datagram, now, way=None):
+        """Gives a datagram to send at once, or None. `way` is the one that this came by, if that is known."""
         kind = wire.kind_of(datagram)
         if kind in (Kind.SHORT_ACK, Kind.LONG_ACK):
             ack = self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now)
+            if ack:
+                self._on_answer(self.ticket.ways[ack.answers.number], now)
             if ack and ack.answers in self.ticket.prefaces and self.ticket.prefaced < ack.answers.first:
                 self.ticket.prefaced, self._packets = ack.answers.first, Backoff(wait_s=self._first_retry_s)
             if ack and now <= ack.answers.ack_key_ends:
@@ -187,6 +201,7 @@ class Vehicle:
             pass
         elif kind == Kind.WELCOME:
             if body := self._handshake.open_welcome(datagram):
+                self._on_answer(way or self._hello_way, now)
                 self._on_welcome(body, now)
         elif kind == Kind.NEW_KEY:
             if (offered := self._handshake.offered_key(datagram)) and self.credentials.adopt(offered):
@@ -194,13 +209,28 @@ class Vehicle:
         elif kind == Kind.COOKIE:
             if self._may_answer_cookie and self._handshake.take_cookie(datagram):
                 self._may_answer_cookie = False
+                self.way = self._hello_way = way or self._hello_way  # it is good only for that port
                 return self._handshake.hello()
         return None
+
+    def _steer(self, retries: int, now: float) -> Way:
+        if self._steering:
+            self.way = self._steering.way(retries, now)
+        return self.way
+
+    def _on_answer(self, way: Way, now: float) -> None:
+        self._retries, self._copy_at = -1, inf
+        if self._steering:
+            self._steering.on_answer(way, now)
 
     def _next_packet(self, now):
         ticket = self.ticket
         self._follows_silence = self._in_flight is not None
-        if self._in_flight:
+        self._retries = self._retries + 1 if self._in_flight else 0
+        is_copy = now < self._packets.due
+        if is_copy:
+            self._steering.on_copy()
+        elif self._in_flight:
             self._path.on_loss(len(self._in_flight.datagram), now)
         start, extras, sent = self.position or Position(), [], 0
         if ticket.opened_at is None:  # rule 2
@@ -227,13 +257,19 @@ class Vehicle:
             self.urgent_end = packet.end
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
+        ticket.ways[packet.number] = self._steer(self._retries, now)
+        ticket.ways.pop(packet.number - REMEMBERED_PACKETS, None)
         if preface:
             ticket.prefaces.append(packet)
         if request:
             self._asked.append((packet, request))
         self._in_flight = packet
         self._held_and_sent = max(self._held_and_sent, sent)
-        self._packets.sent(now)
+        self._packets.sent(now, is_copy)
+        self._copy_at = inf
+        is_calm = self._packets.count == 1 and now > self._quiet_until + CALM_AFTER_BUSY_S
+        if self._steering and is_calm and sent >= self.due() - len(self.urgent) and not request:
+            self._copy_at = now + self._steering.copy_after_s(self._retries)
         if sent and sent >= self.due() and not self.urgent and self._crowding.is_crowded(now):
             self._crowded_until = now + CROWDED_RETRY_S * random.uniform(1, 1.25)
         return packet.datagram
@@ -243,11 +279,17 @@ class Vehicle:
 
     def _on_mail(self, datagram, now):
         for packet, request in self._asked if self.ticket else ():
-            is_current = request == self._request() and now <= packet.ack_key_ends
-            if is_current and (body := self.ticket.grant.open_mail(datagram, packet)):
+            if request == self._request() and (body := self.ticket.grant.open_mail(datagram, packet)):
                 break
         else:
             return
+        self._on_answer(self.ticket.ways.get(packet.number, self.way), now)
+        if now <= packet.ack_key_ends:
+            self._believe_mail(body)
+        else:
+            self._doubt(packet, body, now)
+
+    def _believe_mail(self, body: bytes) -> None:
         self._asked.clear()
         self._in_flight, trusted = None, self.credentials.handshake_key
         if self.inbox.on_reply(body, self.credentials.session, (trusted.root, trusted.successor)):
@@ -323,7 +365,7 @@ class Vehicle:
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
             grant = Grant.parse(body[1:], now)
-            if self._take_as_ack(grant, now):
+            if self._take_late_answer(grant) or self._take_as_ack(grant, now):
                 self._end_handshake(now)
                 return
             if self.urgent and self.position is None:
@@ -346,8 +388,33 @@ class Vehicle:
         self._path.on_answer(len(ack.answers.datagram), False, now)
         if ack.outcome not in (Outcome.BUSY, Outcome.GAP):
             self.ticket.had_late_ack = True
-            if self._handshake_due == inf:
-                self._handshake_due, self._doubted = now + HANDSHAKE_AFTER_A_LATE_ACK_S, ack.answers
+            is_opening = ack.outcome == Outcome.SAVED and self.ticket.opened_at is None
+            self._doubt(ack.answers, ack.position if is_opening else None, now)
+        if self.inbox and any(extra.type == WAITING for extra in ack.extras):
+            self.inbox.is_waiting = True
+
+    def _doubt(self, packet: wire.Packet, answer: bytes | Position | None, now: float) -> None:
+        if answer is not None and self._handshake is None:
+            self.ticket.late = (packet, answer)
+        if self._handshake_due == inf:
+            self._handshake_due, self._doubted = now + HANDSHAKE_AFTER_A_LATE_ACK_S, packet
+
+    def _take_late_answer(self, grant: Grant) -> bool:
+        """Believes it if the welcome shows that its key had not been replaced, and says whether it did."""
+        ticket = self.ticket
+        if not ticket or not ticket.late:
+            return False
+        (packet, answer), ticket.late = ticket.late, None
+        if ticket.key_id != self._handshake.key_id or packet.epoch != grant.clock.epoch:
+            return False
+        if isinstance(answer, Position):
+            if ticket.opened_at is not None:
+                return False
+            ticket.had_late_ack = False
+            self._on_position(answer)
+        elif (packet, self._request()) in self._asked:
+            self._believe_mail(answer)
+        return True
 
     def _take_as_ack(self, grant: Grant, now: float) -> bool:
         """Erases by a welcome's position, and keeps the old ticket. Says whether that got it any further."""
@@ -375,6 +442,8 @@ class Vehicle:
         self._crowded_until = 0.0
         round_trip_s = now - (packet.ack_key_ends - ACK_KEY_LIFE_S)
         self._first_retry_s = min(max(FIRST_RETRY_S, 2 * round_trip_s), LONGEST_RETRY_S)  # on a slow radio
+        if self._steering:
+            self._steering.on_round_trip(round_trip_s)
         self._path.on_answer(len(packet.datagram), ack.says_overloaded(), now)
         self.extras.extend(extra for extra in ack.extras if extra.type >= wire.FIRST_APPLICATION_EXTRA)
         if self.inbox and any(extra.type == WAITING for extra in ack.extras):
@@ -467,10 +536,12 @@ class Backoff:
 
     due: float = 0.0
     wait_s: float = FIRST_RETRY_S
+    count: int = 0  # of tries, but for early copies
 
-    def sent(self, now):
+    def sent(self, now, is_copy=False):
         self.due = now + self.wait_s * random.uniform(1, 1.25)
-        self.wait_s = min(self.wait_s * 1.5, LONGEST_RETRY_S)
+        if not is_copy:
+            self.wait_s, self.count = min(self.wait_s * 1.5, LONGEST_RETRY_S), self.count + 1
 
     def hold(self, now, at_least_s):
         self.due = max(self.due, now + at_least_s * random.uniform(1, 1.5))

@@ -1,0 +1,66 @@
+"""Which address and port each datagram takes, and when a late packet is copied.
+
+It follows "Other paths" in docs/protocol.md, but sends its copies one at a time.
+"""
+
+import random
+from collections import deque
+from math import inf
+from typing import NamedTuple
+
+SOCKETS = 4
+RENEW_AFTER = 8
+STAY_AWAY_S = 30
+MOST_COPIES = 3
+ANSWERS_A_COPY = 80
+MOST_DEBT = 8 * ANSWERS_A_COPY
+
+
+class Way(NamedTuple):
+    address: int = 0  # its place in the list
+    port: int = 0  # a name. It leaves from socket `port % SOCKETS`, which gets a new port with each new name
+
+
+class Steering:
+    def __init__(self, addresses: int) -> None:
+        further = random.sample(range(1, addresses), addresses - 1)  # so that a site's vehicles spread out
+        self._order = [0, *further]
+        self._worked, self._home_at = Way(), inf
+        self._ports = list(range(SOCKETS))
+        self._unheard = self._debt = 0
+        self._round_trips_s: deque[float] = deque(maxlen=8)
+
+    def way(self, retries: int, now: float) -> Way:
+        """For a datagram that follows so many unanswered ones."""
+        if not retries and now >= self._home_at:
+            self._worked, self._home_at = self._worked._replace(address=0), inf
+        count, step = len(self._order), 0
+        if retries:
+            self._unheard += 1
+            step = 1 + (retries - 1) // count
+            if self._unheard % RENEW_AFTER == 0:  # never the port that worked, where answers may be heading
+                step = 1
+                self._ports[(self._worked.port + step) % SOCKETS] += SOCKETS
+        address = self._order[(self._order.index(self._worked.address) + retries) % count]
+        return Way(address, self._ports[(self._worked.port + step) % SOCKETS])
+
+    def on_answer(self, way: Way, now: float) -> None:
+        if way.address:
+            self._order.remove(way.address)
+            self._order.insert(1, way.address)
+        self._home_at = min(self._home_at, now + STAY_AWAY_S) if way.address else inf
+        self._worked, self._unheard = way, 0
+
+    def on_round_trip(self, took_s: float) -> None:
+        self._round_trips_s.append(took_s)
+        self._debt = max(0, self._debt - 1)
+
+    def copy_after_s(self, retries: int) -> float:
+        """How long the packet that is being sent may go unanswered before it is copied."""
+        taken = self._round_trips_s
+        if len(taken) < 2 or retries >= MOST_COPIES or self._debt + ANSWERS_A_COPY > MOST_DEBT:
+            return inf
+        return 1.25 * max(taken) + max(taken) - min(taken)
+
+    def on_copy(self) -> None:
+        self._debt += ANSWERS_A_COPY
