@@ -8,7 +8,9 @@ use std::{
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::{Command, CommandId, Envelope, Handled, MAX_DATAGRAM_BYTES, RootKey, SessionId};
-use wrenfield_vehicle::{FlashError, FlashStore, Inbox, InboxRecord, MemoryOutbox, Vehicle};
+use wrenfield_vehicle::{
+    FlashError, FlashStore, Inbox, InboxRecord, MemoryOutbox, Path, Paths, Ports, Vehicle,
+};
 
 use crate::{
     chip::{Chip, Misread, Shared},
@@ -24,6 +26,7 @@ struct Bench {
     inbox: Inbox<FlashStore<Shared>>,
     chip: Shared,
     mtu: usize,
+    is_dead: fn(Path) -> bool,
     now: Duration,
     rng: ChaCha8Rng,
 }
@@ -77,6 +80,7 @@ impl Bench {
             vehicle,
             chip,
             mtu: MAX_DATAGRAM_BYTES,
+            is_dead: |_| false,
             now: Duration::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
@@ -107,6 +111,7 @@ impl Bench {
             assert!(self.now < give_up, "no receipt came");
             let sent = self.inbox.poll_transmit(vehicle, self.now, rng, out);
             let Some(datagram) = sent
+                .filter(|it| !(self.is_dead)(it.path))
                 .map(|it| &out[..it.len])
                 .filter(|it| it.len() <= self.mtu)
             else {
@@ -692,4 +697,18 @@ fn a_late_reply_whose_key_has_been_replaced_brings_no_command_and_ends_no_receip
     ));
     bench.inbox.finish(b"done").unwrap();
     assert!(!bench.run_slowly(&[], secs(11), rekey, |it| it.inbox.is_idle()));
+}
+
+#[test]
+fn a_command_is_fetched_and_finished_round_a_dead_path() {
+    let mut bench = Bench::new(1);
+    bench.vehicle.set_paths(Paths::new(4, Ports::Several));
+    let envelope = bench.sign(command(1, 5000, &[7; 1024]));
+    assert_eq!(bench.offer(&envelope), Some(Handled::Received));
+
+    bench.is_dead = |it| it.address != 2;
+    bench.finish();
+    bench.is_dead = |it| it.address != 3;
+    let envelope = bench.sign(command(2, 6000, &[8; 1024]));
+    assert_eq!(bench.offer(&envelope), Some(Handled::Received));
 }

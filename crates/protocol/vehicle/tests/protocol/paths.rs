@@ -23,7 +23,8 @@ fn paths_taken(world: &World) -> Vec<Path> {
 
 #[test]
 fn the_first_copies_get_round_any_dark_site_and_the_next_round_any_two() {
-    let dark: [(fn(Path) -> bool, u64); 6] = [
+    type IsDead = fn(Path) -> bool;
+    let dark: [(IsDead, u64); 6] = [
         (|it| [0, 1].contains(&it.address), 300),
         (|it| [0, 2].contains(&it.address), 300),
         (|it| [0, 3].contains(&it.address), 300),
