@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use directory::{LogId, Redundancy, ServerId, SiteId};
-use server::{Dropped, Request};
+use server::{Dropped, Purpose, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const fn seconds(seconds: u64) -> Duration {
@@ -63,6 +63,39 @@ fn history_is_converted_to_whichever_redundancy_an_operator_asks_for() {
         world.run_for(seconds(5));
         assert_eq!(files_a_segment(&mut world, voters), files, "{scheme:?}");
     }
+}
+
+#[test]
+fn a_compaction_that_merges_is_counted_between_sites_as_two_copies_of_its_parts() {
+    let (mut world, voters) = with_history(5);
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
+    let counted = |world: &World, purpose| world.count(|it| it.bytes_between_sites[purpose]);
+
+    files_a_segment(&mut world, voters);
+
+    let files = world
+        .servers()
+        .into_iter()
+        .flat_map(|it| world.files_on(it));
+    let is_merged = |path: &str| {
+        let id = path.rsplit('/').next().and_then(segments::id_of);
+        id.is_some_and(|it| it.piece.is_part() && it.segment.first < it.segment.last)
+    };
+    let merged = files.filter(|(path, _)| is_merged(path));
+    let merged: u64 = merged.map(|(_, bytes)| bytes as u64).sum();
+    assert!(merged > 0 && counted(&world, Purpose::Compaction) >= 2 * merged);
+    assert_eq!(counted(&world, Purpose::Repair), 0);
+    let in_frames = [
+        Purpose::Forwarding,
+        Purpose::Replication,
+        Purpose::Reads,
+        Purpose::Other,
+    ];
+    let in_frames = in_frames.map(|it| counted(&world, it));
+    assert!(!in_frames.contains(&0), "{in_frames:?}");
+    // Every server has a site to itself.
+    assert!(in_frames.iter().sum::<u64>() >= world.count(|it| it.frame_bytes_sent));
 }
 
 #[test]

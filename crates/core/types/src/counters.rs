@@ -19,6 +19,9 @@ pub struct Counters {
     pub frames_sent: u64,
     /// The total length of those frames.
     pub frame_bytes_sent: u64,
+    /// What has crossed to or from other sites. It is all zeros from release 0.3.0.
+    #[serde(default)]
+    pub bytes_between_sites: crate::BetweenSites,
     /// Entries that shards led from here have proposed, not counting those with only a probe. Replays must not add to it.
     pub entries_proposed: u64,
     /// Queries and pages of the feed that callers have asked of this server.

@@ -5,6 +5,7 @@
 #![warn(missing_docs)]
 
 mod alarms;
+mod between_sites;
 mod counters;
 mod credit;
 mod ending;
@@ -31,6 +32,7 @@ mod vehicles;
 mod workshop;
 
 pub use alarms::{Alarm, AlarmStatus};
+pub use between_sites::{BetweenSites, Purpose};
 pub use counters::{Counters, Dropped};
 pub use credit::{BULK_LAG, CATCHING_UP_LAG, Credit};
 pub use ending::{Ending, Erased};

@@ -186,6 +186,7 @@ impl<'p> Service<'p> {
             self.cpu_read_at = now;
             self.server.on_cpu_time(now, self.process.pacer.cpu_time());
             (self.server).on_bytes_copied(self.storage.copy_source().bytes_copied());
+            (self.server).on_copies(self.storage.copy_source().take_uncounted());
         }
         self.turn_ended_at = now;
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);

@@ -44,11 +44,11 @@ pub use keys::{GroupTime, WallTime};
 pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
-    Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport, Check,
-    Cursor, Departure, Dropped, Ending, Erased, ErasureStatus, FeedPage, Gap, GroupStatus, Health,
-    HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed,
-    Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
-    WorkshopRefusal,
+    Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport,
+    BetweenSites, Check, Cursor, Departure, Dropped, Ending, Erased, ErasureStatus, FeedPage, Gap,
+    GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names,
+    ProbeStep, Probed, Purpose, Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness,
+    Start, Summary, TurnedAway, WorkshopRefusal,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -173,7 +173,9 @@ impl Drill {
             );
         }
         let is_repaired = compact_history(group);
-        // Work that was put off beyond the drain is no saving, so what is written counts until now.
+        // Work that was put off beyond the drain is no saving, so what is written, or copied for a compaction,
+        // counts until now.
+        group.ask_counters();
         let at_rest = group.spent();
         let histories = surveys.finish(group, is_repaired, &logbook)?;
         stopwatch.lap("compacting and reading the disks");
@@ -184,6 +186,10 @@ impl Drill {
                 sent,
                 ..
             } = at_end[nth].since(at_zero[nth]);
+            let (until_rest, mut between_sites) =
+                (at_rest[nth].since(at_zero[nth]), sent.between_sites);
+            between_sites[api::Purpose::Compaction] =
+                until_rest.sent.between_sites[api::Purpose::Compaction];
             let history = histories.get(&server).copied().unwrap_or_default();
             logbook.note(Note::Usage(Usage {
                 server,
@@ -191,9 +197,10 @@ impl Drill {
                 peak_rss_bytes,
                 peer_messages: sent.messages,
                 peer_bytes: sent.bytes,
+                between_sites,
                 history_bytes: history.bytes,
                 history_reports: history.reports,
-                written_bytes: Some(at_rest[nth].since(at_zero[nth]).written_bytes),
+                written_bytes: Some(until_rest.written_bytes),
                 stored_bytes: Some(history.stored_bytes),
             }));
         }

@@ -5,6 +5,7 @@
 //! server need not know who leads, or even be able to reach them.
 
 mod inventory;
+mod purpose;
 mod registration;
 mod slowness;
 mod split;

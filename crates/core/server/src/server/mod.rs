@@ -246,6 +246,11 @@ impl Server {
         self.cannot_reply = cannot_reply;
     }
 
+    /// Takes the bytes that its disk has exchanged with each peer's since the last call.
+    pub fn on_copies(&mut self, copies: impl Iterator<Item = (ServerId, types::Purpose, u64)>) {
+        count_between_sites(&mut self.load.counters, &self.cx, copies);
+    }
+
     /// Whether much of what it has lately sent was on credit.
     pub fn is_sending_bulk(&self) -> bool {
         self.slow.checks.is_sending_bulk()
@@ -328,5 +333,18 @@ impl Server {
             self.host(log);
         }
         out.directory = Some(directory);
+    }
+}
+
+/// Counts those of these bytes whose peer is in another site.
+fn count_between_sites(
+    counters: &mut crate::Counters,
+    cx: &Context,
+    exchanged: impl Iterator<Item = (ServerId, types::Purpose, u64)>,
+) {
+    let site_of = |id| cx.layout().members.get(&id).map(|it| it.site);
+    let home = site_of(cx.me);
+    for (_, purpose, bytes) in exchanged.filter(|(peer, ..)| site_of(*peer) != home) {
+        counters.bytes_between_sites[purpose] += bytes;
     }
 }

@@ -103,7 +103,7 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         .as_ref()
         .and_then(|replica| replica.folder.as_ref())
         .ok_or("it does not hold that shard")?;
-    let sources = Sources::new(shared, folder, &[]);
+    let sources = Sources::new(shared, folder, &[], types::Purpose::Repair);
     // Every byte, decoded or not, is checked against the part's checksums, and those against the fingerprint
     // in the manifest. The read-back only shows that the store has what was sent.
     let part = find(shared, folder, &sources, object)

@@ -9,10 +9,11 @@ use std::{
 
 use directory::ServerId;
 use host::{sync::Mutex, time::Instant};
-use types::{BULK_LAG, Credit};
+use types::{BULK_LAG, Credit, Purpose};
 
 use super::{
-    CheckpointLimit, CopyError, Dial, MAX_RANGE_BYTES, Reply, Request, Stream, receive_reply, send,
+    CheckpointLimit, CopyError, Dial, MAX_RANGE_BYTES, Reply, Request, Stream, counted::Counted,
+    receive_reply, send,
 };
 use crate::lock;
 
@@ -33,6 +34,7 @@ pub struct Peers {
     idle: Mutex<Vec<Idle>>,
     credits: Mutex<BTreeMap<ServerId, Credit>>,
     began: Instant,
+    uncounted: Mutex<BTreeMap<(ServerId, Purpose), u64>>,
 }
 
 struct Idle {
@@ -49,11 +51,23 @@ impl Peers {
             idle: Mutex::default(),
             credits: Mutex::default(),
             began: Instant::now(),
+            uncounted: Mutex::default(),
         }
     }
 
+    /// The bytes that have been exchanged with each peer since the last call.
+    pub fn take_uncounted(&self) -> impl Iterator<Item = (ServerId, Purpose, u64)> + use<> {
+        let all = std::mem::take(&mut *lock(&self.uncounted));
+        all.into_iter()
+            .map(|((peer, purpose), bytes)| (peer, purpose, bytes))
+    }
+
     pub fn ask(&self, peer: ServerId, request: &Request) -> Result<Reply, CopyError> {
-        self.on_a_stream(peer, |stream| {
+        let purpose = match request {
+            Request::Checkpoint { .. } => Purpose::Checkpoints,
+            _ => Purpose::Other,
+        };
+        self.on_a_stream(peer, purpose, |stream| {
             send(stream, request)?;
             let bytes = match receive_reply(stream, request, self.checkpoint_limit)? {
                 Reply::Held(bytes) if bytes > self.checkpoint_limit.message_bytes() => {
@@ -89,10 +103,11 @@ impl Peers {
     pub fn ask_in_parts(
         &self,
         peer: ServerId,
+        purpose: Purpose,
         range: Range<u64>,
         request_for: impl Fn(u64, u32) -> Request,
     ) -> Result<Vec<Reply>, CopyError> {
-        self.on_a_stream(peer, |stream| {
+        self.on_a_stream(peer, purpose, |stream| {
             self.exchange_parts(stream, peer, range.clone(), &request_for)
         })
     }
@@ -150,10 +165,17 @@ impl Peers {
     fn on_a_stream<T>(
         &self,
         peer: ServerId,
+        purpose: Purpose,
         talk: impl Fn(&mut dyn Stream) -> Result<T, CopyError>,
     ) -> Result<T, CopyError> {
         let exchange = |mut stream: Box<dyn Stream>| {
-            let reply = talk(&mut *stream)?;
+            let mut counted = Counted {
+                stream: &mut *stream,
+                bytes: 0,
+            };
+            let reply = talk(&mut counted);
+            *lock(&self.uncounted).entry((peer, purpose)).or_default() += counted.bytes;
+            let reply = reply?;
             lock(&self.idle).push(Idle {
                 to: peer,
                 stream,

@@ -4,6 +4,7 @@
 //! A connection carries one request after another, and the answering end keeps nothing between them.
 
 mod client;
+mod counted;
 pub mod disk_states;
 pub mod fetch;
 mod source;

@@ -3,8 +3,9 @@
 use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use directory::{Description, LogId, PieceId};
+use directory::{Description, LogId, PieceId, ServerId};
 use segments::ReadAt;
+use types::Purpose;
 use wire::ShardId;
 
 use super::{
@@ -27,6 +28,15 @@ impl CopySource {
     /// To and from peers, and to the archive.
     pub fn bytes_copied(&self) -> u64 {
         (self.0.upgrade()).map_or(0, |shared| shared.copy_limits.bytes_copied.load(Relaxed))
+    }
+
+    /// The bytes that this disk's own requests have exchanged with each peer since the last call.
+    pub fn take_uncounted(&self) -> impl Iterator<Item = (ServerId, Purpose, u64)> + use<> {
+        let shared = self.0.upgrade();
+        shared
+            .map(|it| it.peers.take_uncounted())
+            .into_iter()
+            .flatten()
     }
 
     /// Answers one peer, blocking until it hangs up or falls silent.

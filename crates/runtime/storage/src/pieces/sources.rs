@@ -6,6 +6,7 @@ use bytes::Bytes;
 use directory::{Description, LogId, PARTS, Piece, PieceId, Pieces, Segment, ServerId};
 use host::sync::Mutex;
 use segments::{Error, Folder, Part, ReadAhead, ReadAt, Source};
+use types::Purpose;
 use wire::ShardId;
 
 use super::patchwork::{Patchwork, Salvaged};
@@ -55,8 +56,14 @@ enum Ask {
 
 impl<'a> Sources<'a> {
     /// For background work, which waits for peers.
-    pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId]) -> Self {
+    pub fn new(
+        shared: &'a Shared,
+        folder: &'a Folder,
+        silent: &[ServerId],
+        purpose: Purpose,
+    ) -> Self {
         let copying = Copying {
+            purpose,
             shared,
             shard: folder.shard(),
             failed: Mutex::default(),
@@ -277,6 +284,7 @@ impl<'a> Sources<'a> {
 struct Copying<'a> {
     shared: &'a Shared,
     shard: ShardId,
+    purpose: Purpose,
     /// They are not asked again, so that each costs one timeout at most.
     failed: Mutex<BTreeSet<ServerId>>,
 }
@@ -312,7 +320,7 @@ impl Copying<'_> {
         self.shared.copy_limits.incoming.spend(len);
         let replies = match len {
             0 => (peers.ask(peer, &request_for(range.start, 0))).map(|reply| vec![reply]),
-            _ => peers.ask_in_parts(peer, range, request_for),
+            _ => peers.ask_in_parts(peer, self.purpose, range, request_for),
         };
         let replies = replies.inspect_err(|error| {
             let shard = self.shard;

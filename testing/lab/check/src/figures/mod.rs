@@ -12,6 +12,7 @@ mod waits;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use types::Purpose;
 
 pub(crate) use distribution::Summary;
 pub(crate) use faults::Fault;
@@ -104,6 +105,9 @@ pub struct PerReport {
     pub radio_bytes: Option<f64>,
     pub peer_messages: Option<f64>,
     pub peer_bytes: Option<f64>,
+    /// Frames and copies between sites, as the servers count them, and their shares.
+    pub between_sites_bytes: Option<f64>,
+    pub between_sites: BTreeMap<Purpose, Option<f64>>,
     /// Whole IP packets between sites, if the workload has a `[wan]`.
     pub wan_bytes: Option<f64>,
     /// One copy's share of history, the log aside.
@@ -159,6 +163,11 @@ impl Tally {
             usages().map(field).reduce(|a, b| a?.checked_add(b?))?
         };
         let per_report = |total: Option<u64>| ratio(total?, acked);
+        let between_sites = |purposes: &[Purpose]| {
+            let each =
+                usages().flat_map(|usage| purposes.iter().map(|it| usage.between_sites[*it]));
+            per_report(each.reduce(u64::saturating_add))
+        };
         let in_archive = context.notes.iter().find_map(|note| match *note {
             Note::Archive {
                 reports,
@@ -246,6 +255,8 @@ impl Tally {
                 wan_bytes: per_report(wan.as_ref().map(site_links::Wan::bytes)),
                 peer_messages: per_report(total(|usage| usage.peer_messages)),
                 peer_bytes: per_report(total(|usage| usage.peer_bytes)),
+                between_sites_bytes: between_sites(&Purpose::ALL),
+                between_sites: Purpose::ALL.map(|it| (it, between_sites(&[it]))).into(),
                 disk_bytes: total(|usage| usage.history_bytes)
                     .zip(total(|usage| usage.history_reports))
                     .and_then(|(bytes, reports)| {

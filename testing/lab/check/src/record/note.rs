@@ -110,6 +110,9 @@ pub struct Usage {
     /// Sent to other servers.
     pub peer_messages: u64,
     pub peer_bytes: u64,
+    /// A drill counts compaction's until every report is in its long-term form.
+    #[serde(default)]
+    pub between_sites: types::BetweenSites,
     /// Its history segments at the end, and how many reports they hold.
     pub history_bytes: u64,
     pub history_reports: u64,

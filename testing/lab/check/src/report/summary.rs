@@ -29,11 +29,13 @@ impl Verdict {
                 number(it.peak_server_rss_mib),
             ),
             format!(
-                "a report: {} µs of CPU; {} datagrams; bytes: {} by radio, {} between servers, {} between sites",
+                "a report: {} µs of CPU; {} datagrams; bytes: {} by radio, {} in frames, {} between sites ({} to compact), {} of IP there",
                 number(it.cpu_us_per_report),
                 number(per.datagrams),
                 number(per.radio_bytes),
                 number(per.peer_bytes),
+                number(per.between_sites_bytes),
+                number(per.between_sites[&types::Purpose::Compaction]),
                 number(per.wan_bytes),
             ),
             format!(

@@ -148,6 +148,13 @@ impl Verdict {
                 "peer messages / bytes a report",
                 pair(number(per.peer_messages), number(per.peer_bytes)),
             ),
+            (
+                "bytes between sites a report, all / to compact",
+                pair(
+                    number(per.between_sites_bytes),
+                    number(per.between_sites[&types::Purpose::Compaction]),
+                ),
+            ),
             ("disk bytes a report a copy", number(per.disk_bytes)),
             ("bytes in a report", number(per.payload_bytes)),
             ("bytes written a report", number(per.written_bytes)),

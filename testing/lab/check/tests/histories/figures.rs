@@ -36,6 +36,7 @@ fn result_json_has_the_keys_that_scripts_rely_on() {
         "wait_ms.calm.max": 20.0, "wait_ms.disturbed.count": 20, "wait_ms.backlog.count": 0,
         "query_ms": { "count": 1, "errors": 0, "p50": 2.0, "p99": 2.0, "answers_by_second": { "15": 1 } },
         "per_report.datagrams": 2.017, "per_report.peer_messages": 2.0, "per_report.peer_bytes": 500.0,
+        "per_report.between_sites_bytes": 210.0, "per_report.between_sites.compaction": 30.0,
         "per_report.written_bytes": 100.0, "per_report.stored_bytes": null,
         "per_report.disk_bytes": 110.0, "packet_overhead_bytes": 48, "ack_bytes": 48, "bytes_to_attackers": 48,
     });

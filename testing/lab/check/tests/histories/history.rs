@@ -115,6 +115,7 @@ impl History {
             peak_rss_bytes: 64 << 20,
             peer_messages: 120,
             peer_bytes: 30_000,
+            between_sites: types::BetweenSites::from_fn(|it| 600 * it as u64),
             history_bytes: 1_100,
             history_reports: 10,
         }));

@@ -36,6 +36,7 @@ impl<'a> Meter<'a> {
             peak_rss_bytes: 0,
             peer_messages: 0,
             peer_bytes: 0,
+            between_sites: Default::default(),
             history_bytes: 0,
             history_reports: 0,
         };
@@ -69,15 +70,19 @@ impl<'a> Meter<'a> {
         if let Some(last) = &self.last {
             let has_restarted = last.process.started_ms != now.process.started_ms;
             // A failed disk starts the peers' counters again without a restart.
-            let growth = |read: fn(&Counters) -> u64| {
+            let growth = |read: &dyn Fn(&Counters) -> u64| {
                 read(&now)
                     .checked_sub(read(last))
                     .filter(|_| !has_restarted)
                     .unwrap_or(read(&now))
             };
-            self.usage.cpu_us += growth(|counters| counters.process.cpu_us);
-            self.usage.peer_messages += growth(|counters| counters.peers.messages_sent);
-            self.usage.peer_bytes += growth(|counters| counters.peers.bytes_sent);
+            self.usage.cpu_us += growth(&|counters| counters.process.cpu_us);
+            self.usage.peer_messages += growth(&|counters| counters.peers.messages_sent);
+            self.usage.peer_bytes += growth(&|counters| counters.peers.bytes_sent);
+            for purpose in api::Purpose::ALL {
+                self.usage.between_sites[purpose] +=
+                    growth(&|counters| counters.server.bytes_between_sites[purpose]);
+            }
             if has_restarted {
                 self.note_gone("another process has taken its place".to_owned(), logbook);
             }

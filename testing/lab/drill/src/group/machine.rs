@@ -50,6 +50,7 @@ pub struct Spent {
 pub struct Sent {
     pub messages: u64,
     pub bytes: u64,
+    pub between_sites: api::BetweenSites,
 }
 
 impl Spent {
@@ -58,6 +59,9 @@ impl Spent {
         let sent = Sent {
             messages: self.sent.messages.saturating_sub(earlier.sent.messages),
             bytes: self.sent.bytes.saturating_sub(earlier.sent.bytes),
+            between_sites: api::BetweenSites::from_fn(|it| {
+                self.sent.between_sites[it].saturating_sub(earlier.sent.between_sites[it])
+            }),
         };
         let written_bytes = self.written_bytes.saturating_sub(earlier.written_bytes);
         Self {
@@ -222,6 +226,9 @@ impl Machine {
             sent: Sent {
                 messages: sent.messages + self.sent.messages,
                 bytes: sent.bytes + self.sent.bytes,
+                between_sites: api::BetweenSites::from_fn(|it| {
+                    sent.between_sites[it] + self.sent.between_sites[it]
+                }),
             },
         }
     }

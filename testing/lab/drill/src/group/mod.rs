@@ -400,10 +400,12 @@ impl Server {
 
     /// Counters die with the process, so this is also done just before a stop. No answer leaves the last.
     pub fn ask_counters(&self, patience: Duration) {
-        if let Ok(api::Counters { peers, .. }) = self.api.with_timeout(patience).counters() {
+        if let Ok(api::Counters { peers, server, .. }) = self.api.with_timeout(patience).counters()
+        {
             self.machine.locked().set_sent(Sent {
                 messages: peers.messages_sent,
                 bytes: peers.bytes_sent,
+                between_sites: server.bytes_between_sites,
             });
         }
     }

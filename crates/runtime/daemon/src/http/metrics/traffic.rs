@@ -98,6 +98,15 @@ impl Page {
         ] {
             self.counter(name, help, count as f64);
         }
+        let help = "Frames that it sent to other sites, and copies that it asked of them.";
+        let between_sites = self.add(CounterVec::new(
+            Opts::new("between_sites_bytes_total", help),
+            &["purpose"],
+        ));
+        for purpose in api::Purpose::ALL {
+            let bytes = server.bytes_between_sites[purpose];
+            (between_sites.with_label_values(&[&word(&purpose)])).inc_by(bytes as f64);
+        }
         self.gauge(
             "peers_connected",
             "Peers with an open connection.",

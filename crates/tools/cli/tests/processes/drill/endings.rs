@@ -25,6 +25,7 @@ fn a_kept_record_is_judged_the_same_alone() {
     for measured in [
         &result["cpu_us_per_report"],
         &per_report["peer_bytes"],
+        &per_report["between_sites"]["replication"],
         &per_report["disk_bytes"],
         &per_report["payload_bytes"],
         &per_report["stored_bytes"],
