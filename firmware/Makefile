@@ -4,12 +4,17 @@ CFLAGS = -std=c11 -Os -g -Wall -Wextra -Wno-unused-parameter -Werror -Iinclude -
 # With rustup, `rustup target add thumbv7em-none-eabi thumbv7em-none-eabihf` is all that this needs.
 ARM_CARGO_BUILD ?= cargo build
 
-.PHONY: linux worn-flash cortex-m4 cortex-m4f
+.PHONY: linux anycast-send worn-flash cortex-m4 cortex-m4f
 
 linux:
 	cargo build --release --locked
 	$(CC) $(CFLAGS) -o target/send examples/linux/send.c target/release/libwrenfield.a
 	$(CC) $(CFLAGS) -o target/vectors tests/vectors.c target/release/libwrenfield.a
+
+# A copy for testing/anycast, which may run while `check` builds the first again.
+anycast-send:
+	cargo build --release --locked
+	$(CC) $(CFLAGS) -o target/$@ examples/linux/send.c target/release/libwrenfield.a
 
 worn-flash: linux
 	$(CC) $(CFLAGS) -D_GNU_SOURCE= -U_FORTIFY_SOURCE -Wl,--wrap=pread,--wrap=pwrite -o target/$@ \

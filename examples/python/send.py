@@ -6,7 +6,9 @@ import os
 import select
 import sys
 import time
+from pathlib import Path
 
+from addresses import AddressBook
 from handshake import Credentials
 from uplink import Uplink
 from vehicle import Vehicle
@@ -27,9 +29,15 @@ def main():
     arguments = parser.parse_args()
 
     credentials = Credentials.from_json(json.load(arguments.credentials))
-    link = Uplink(arguments.address)
+    link, book = Uplink(arguments.address), AddressBook()
+    if (enrolled := Path(arguments.credentials.name).with_name("addresses.bin")).exists():
+        book.offer(enrolled.read_bytes(), credentials.handshake_key)
     vehicle = Vehicle(
-        credentials, declaration=arguments.declare, hold_s=arguments.hold, addresses=len(link.addresses)
+        credentials,
+        declaration=arguments.declare,
+        hold_s=arguments.hold,
+        addresses=len(link.addresses),
+        book=book,
     )
     deliver(vehicle, link, arguments.urgent)
 
@@ -47,6 +55,8 @@ def deliver(vehicle, link, urgent_prefix=None):
         if now - progressed > PATIENCE_S:
             why = "the path drops the oldest" if vehicle.oldest_is_too_long() else "is the group running?"
             sys.exit(f"{held} reports are not acknowledged after {PATIENCE_S} s; {why}")
+        if vehicle.book and link.follow(vehicle.book):
+            vehicle.set_addresses(len(link.addresses))
         while datagram := vehicle.poll(now):
             link.send(datagram, vehicle.way)
         ready = select.select(sources, [], [], POLL_S)[0]

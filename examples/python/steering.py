@@ -44,7 +44,12 @@ class Steering:
         address = self._order[(self._order.index(self._worked.address) + retries) % count]
         return Way(address, self._ports[(self._worked.port + step) % SOCKETS])
 
+    def try_home(self) -> None:
+        self._home_at = 0
+
     def on_answer(self, way: Way, now: float) -> None:
+        if way.address not in self._order:  # it was sent under a longer list
+            return
         if way.address:
             self._order.remove(way.address)
             self._order.insert(1, way.address)

@@ -2,11 +2,13 @@
 
 import re
 import unittest
+from ipaddress import ip_address
 from pathlib import Path
 
 import lz4.block
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
+from addresses import AddressBook
 from handshake import Credentials, Handshake, HandshakeKey
 from wire import (
     DECLARATION,
@@ -49,6 +51,23 @@ class Vectors(unittest.TestCase):
         self.credentials = credentials_in(vectors)
         self.handshake = Handshake(self.credentials, ephemeral_key=b"\x06" * 32)
         self.grant = Grant.parse(self.handshake.open_welcome(vectors["welcome"])[1:], now=0)
+
+    def test_the_list_that_a_welcome_names_is_fetched_and_taken_unless_it_is_altered(self):
+        named = Grant.parse(self.handshake.open_welcome(self.vectors["naming welcome"])[1:], now=0)
+        self.assertEqual((named.features, named.list_serial, self.grant.list_serial), (7, 1_800_000_001, 0))
+        book, key, signed = AddressBook(), self.credentials.handshake_key, self.vectors["list"][9:]
+        book.on_welcome(named.list_serial, key)
+        home, further = ((ip_address(it), 7100) for it in ("192.0.2.1", "198.51.100.1"))
+
+        book.on_reply(b"\x4a" + book.request(key, 0)[1:9] + signed[:20] + b"\1" + signed[21:], key)
+        self.assertIsNone(book.request(key, 1))
+        request = book.request(key, 2)
+        book.on_reply(self.vectors["list"], key)
+        self.assertEqual((book.signed, len(request)), (b"", len(self.vectors["list"])))
+
+        book.on_reply(b"\x4a" + request[1:9] + signed, key)
+        self.assertEqual((book.beside(home), book.beside((home[0], 7101))), ([further], []))
+        self.assertIsNone(book.request(key, 4))
 
     def test_the_handshake_gives_the_documents_hello_and_keys(self):
         self.assertEqual(self.handshake.hello(), self.vectors["hello"])

@@ -3,19 +3,30 @@
 import contextlib
 import selectors
 import socket
+from ipaddress import ip_address
+from typing import Any
 
+from addresses import AddressBook
 from steering import SOCKETS, Way
 
 
 class Uplink:
     def __init__(self, names: list[str]) -> None:
         """Each is HOST:PORT, and gives all the addresses that it has. The first of all is home."""
-        self.addresses = []
+        self.addresses: list[tuple[int, tuple[Any, ...]]] = []
         for host, _, port in (name.rpartition(":") for name in names):
             found = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_DGRAM)
             self.addresses += [(family, address) for family, _, _, _, address in found]
+        self._told = list(self.addresses)
         self._selector = selectors.DefaultSelector()
         self._sockets: dict[tuple[int, int], tuple[socket.socket, int]] = {}
+
+    def follow(self, book: AddressBook) -> bool:
+        """Puts the book's addresses after those that it was told, and says whether that is a change."""
+        (family, (host, port, *more)), before = self._told[0], self.addresses
+        further = [(family, (str(ip), its, *more)) for ip, its in book.beside((ip_address(host), int(port)))]
+        self.addresses = self._told + [it for it in further if it not in self._told]
+        return self.addresses != before
 
     def fileno(self) -> int:
         return self._selector.fileno()

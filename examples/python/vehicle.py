@@ -86,12 +86,14 @@ class Vehicle:
         urgent_end=None,
         newest=None,
         addresses=None,
+        book=None,
     ):
         """After a reboot, pass the `held`, `urgent`, `urgent_end`, `newest` and `position` that were stored.
 
         A declaration is 16 bits. A report may wait `hold_s` for others to share its packet.
         With an `inbox`, it takes commands. Given how many `addresses` the group has, it steps round a dead
         path: send each datagram by the `way` that it has just then.
+        With an address `book`, it fetches the list.
         """
         self.credentials = credentials
         self.held = deque(held)  # not yet acknowledged, oldest first
@@ -106,7 +108,7 @@ class Vehicle:
         self.mismatches = 0  # rule 4: the application should hear of these
         self.group_was_behind = False  # at the last of them, so it had lost reports and has been told
         self.extras = deque(maxlen=REMEMBERED_PACKETS)  # the application's, from acks; the oldest are dropped
-        self.inbox = inbox
+        self.inbox, self.book = inbox, book
         self._asked = deque(maxlen=REMEMBERED_PACKETS)  # the inbox's packets, each with its request
         self.ticket = None
         self._declares = (
@@ -168,6 +170,8 @@ class Vehicle:
         if self.ticket and (self.ticket.is_spent(now, self.position) or self._must_fence(now)):
             self._drop_ticket()
         if now >= max(self._handshake_due, self._hellos.due):
+            if self._steering and not self._handshake:  # so that it hears of a new root
+                self._steering.try_home()
             self._handshake = self._handshake or Handshake(self.credentials)
             self._hello_way = self._steer(self._hellos.count, now)
             self._hellos.sent(now)
@@ -191,10 +195,13 @@ class Vehicle:
                 self.ticket.prefaced, self._packets = ack.answers.first, Backoff(wait_s=self._first_retry_s)
             if ack and now <= ack.answers.ack_key_ends:
                 self._on_ack(ack, now)
-            elif ack:
+                return self._list_request(now) if ack.outcome == Outcome.SAVED else None
+            if ack:
                 self._on_late_ack(ack, now)
         elif kind == Kind.MAIL:
             self._on_mail(datagram, now)
+        elif kind == Kind.LIST and self.book:
+            self.book.on_reply(datagram, self.credentials.handshake_key)
         elif kind == Kind.EXPIRED:
             self._on_expired(datagram, now)
         elif self._handshake is None:
@@ -203,6 +210,7 @@ class Vehicle:
             if body := self._handshake.open_welcome(datagram):
                 self._on_answer(way or self._hello_way, now)
                 self._on_welcome(body, now)
+                return self._list_request(now) if body[0] == Outcome.GRANT else None
         elif kind == Kind.NEW_KEY:
             if (offered := self._handshake.offered_key(datagram)) and self.credentials.adopt(offered):
                 self._handshake, self._hellos = None, Backoff()
@@ -212,6 +220,15 @@ class Vehicle:
                 self.way = self._hello_way = way or self._hello_way  # it is good only for that port
                 return self._handshake.hello()
         return None
+
+    def set_addresses(self, count: int) -> None:
+        """Call it whenever the list of addresses changes."""
+        self._steering, self._hello_way = Steering(count), Way()
+
+    def _list_request(self, now: float) -> bytes | None:
+        if request := self.book and self.book.request(self.credentials.handshake_key, now):
+            self._steer(0, now)
+        return request
 
     def _steer(self, retries: int, now: float) -> Way:
         if self._steering:
@@ -365,6 +382,8 @@ class Vehicle:
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
             grant = Grant.parse(body[1:], now)
+            if self.book:
+                self.book.on_welcome(grant.list_serial, self.credentials.handshake_key)
             if self._take_late_answer(grant) or self._take_as_ack(grant, now):
                 self._end_handshake(now)
                 return

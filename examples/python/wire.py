@@ -47,6 +47,8 @@ class Kind(IntEnum):
     COOKIE = 0x46
     NEW_KEY = 0x47
     MAIL = 0x48
+    LIST_REQUEST = 0x49
+    LIST = 0x4A
 
 
 class Outcome(IntEnum):
@@ -220,13 +222,15 @@ class Grant:
     clock: Clock
     position: Position
     features: int = 0
+    list_serial: int = 0
 
     @classmethod
     def parse(cls, data, now):
         expires_in_s, period_s = number(data[49:53]) / 1000, number(data[53:57]) / 1000
         clock, position = Clock.parse(data[57:67], now), Position.parse(data[67:88])
         expires, features = now + expires_in_s, number(data[88:89])
-        return cls(data[0], data[1:17], data[17:49], expires, period_s, clock, position, features)
+        serial = number(data[89:93]) if len(data) >= 93 else 0
+        return cls(data[0], data[1:17], data[17:49], expires, period_s, clock, position, features, serial)
 
     def packet_key(self, epoch):
         return self._key(b"wrenfield 3 packet", epoch)

@@ -176,6 +176,35 @@ size_t wrenfield_poll_transmit_on(wrenfield_vehicle *vehicle, uint64_t now_ms,
 wrenfield_status wrenfield_receive_on(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
                                       size_t length, const wrenfield_path *path);
 
+/* The list of addresses: see docs/addresses.md. With these three calls a vehicle learns the group's further addresses,
+ * and follows their changes. */
+#define WRENFIELD_LIST_BYTES 212
+#define WRENFIELD_MAX_FURTHER_ADDRESSES 7
+
+typedef struct {
+    uint8_t ip[16];  /* IPv6. An IPv4 address is 10 zeros, 0xff, 0xff and its own 4 bytes */
+    uint8_t port[2]; /* big-endian */
+} wrenfield_address;
+
+typedef struct {
+    uint64_t opaque[40];
+} wrenfield_addresses;
+
+/* Call it after each wrenfield_init. `memory` must then stay in place. `flash` is copied, and gives one sector of its
+ * own. Whatever that holds is checked before use, and a list that it loses is fetched again. `enrolled` is the
+ * addresses.bin that `wrenfield enroll` wrote, or null. */
+void wrenfield_init_addresses(wrenfield_vehicle *vehicle, wrenfield_addresses *memory, const wrenfield_platform *flash,
+                              const uint8_t enrolled[WRENFIELD_LIST_BYTES]);
+
+/* True once after wrenfield_init_addresses, and once after each wrenfield_receive that has changed the list. Then call
+ * wrenfield_further_addresses and wrenfield_set_paths. */
+bool wrenfield_addresses_have_changed(wrenfield_vehicle *vehicle);
+
+/* Writes the addresses that follow `home` in your list, and returns how many. `home` is where the device was told to
+ * send. There are none unless the root's list names it, and all are of its family. */
+uint8_t wrenfield_further_addresses(const wrenfield_vehicle *vehicle, const wrenfield_address *home,
+                                    wrenfield_address further[WRENFIELD_MAX_FURTHER_ADDRESSES]);
+
 /* Call this when the modem has coverage again, and then wrenfield_poll_transmit. Retries slow down while
  * nothing is heard: to one in 8 seconds after a minute, and one in 5 minutes after three quarters of an hour. */
 void wrenfield_link_is_back(wrenfield_vehicle *vehicle);

@@ -3,6 +3,7 @@
 #![warn(missing_docs)]
 #![no_std]
 
+mod addresses;
 mod credentials;
 mod extras;
 mod inbox;
@@ -24,6 +25,7 @@ pub struct Vehicle {
     logic: vehicle::Vehicle<FlashOutbox<Platform>, Key>,
     platform: Platform,
     inbox: inbox::Attached,
+    addresses: addresses::Attached,
     /// At the last renumbering.
     was_group_behind: bool,
 }
@@ -108,6 +110,7 @@ pub extern "C" fn wrenfield_init(
         logic: vehicle::Vehicle::new(credentials, outbox),
         platform: *platform,
         inbox: inbox::Attached::default(),
+        addresses: addresses::Attached::default(),
         was_group_behind: false,
     });
     Status::Ok
@@ -217,8 +220,17 @@ pub extern "C" fn wrenfield_poll_transmit_on(
         Some(inbox) => inbox.poll_transmit(logic, now, rng, out),
         None => logic.poll_transmit(now, rng, out),
     };
-    path.write(transmit.map_or(Path::HOME, |transmit| transmit.path));
-    transmit.map_or(0, |transmit| transmit.len)
+    let request = || {
+        vehicle
+            .addresses
+            .get_mut()?
+            .book
+            .poll_transmit(logic, rng, out)
+    };
+    let next = transmit.map(|it| (it.len, it.path)).or_else(request);
+    let (len, way) = next.unwrap_or((0, Path::HOME));
+    path.write(way);
+    len
 }
 
 /// # Safety
@@ -258,6 +270,11 @@ pub unsafe extern "C" fn wrenfield_receive_on(
     if let (Some(inbox), Ok(event)) = (inbox, &event) {
         inbox.handle_event(event);
         inbox.settle(logic, now);
+    }
+    if let (Some(addresses), Ok(event)) = (vehicle.addresses.get_mut(), &event)
+        && addresses.book.handle(logic, datagram, event, now)
+    {
+        addresses.on_change();
     }
     if let Ok(Event::Acked(acked)) = &event {
         vehicle.platform.hand_over(acked.extras());
@@ -310,6 +327,9 @@ pub extern "C" fn wrenfield_link_is_back(vehicle: &mut Vehicle) {
 /// When to poll next, in milliseconds on the caller's clock, or `u64::MAX` for never.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
+    if (vehicle.addresses.get()).is_some_and(|it| it.book.is_due()) {
+        return 0;
+    }
     // Rounded up, or the caller would wake too soon and spin.
     let in_ms =
         |at: Duration| at.as_secs() * 1000 + u64::from(at.subsec_nanos().div_ceil(1_000_000));

@@ -8,8 +8,8 @@ ROOT = Path(__file__).resolve().parents[2]
 TEXT = (ROOT / "docs/anycast.md").read_text()
 
 
-def block(containing):
-    blocks = re.findall(r"```\w+\n(.*?) *```", TEXT, re.DOTALL)
+def block(containing, text=TEXT):
+    blocks = re.findall(r"```\w+\n(.*?) *```", text, re.DOTALL)
     (found,) = (it for it in blocks if containing in it)
     return textwrap.dedent(found)
 

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import guide
 from network import Carrier, Host, give, join, shell
@@ -24,13 +25,23 @@ HOLDINGS = [
 ]
 
 
+def install(built):
+    """Puts the program on the path, in a folder in memory that goes with this mount namespace."""
+    program, scratch = built.read_bytes(), Path("/dev/shm")
+    shell(f"mount -t tmpfs none {scratch}")
+    (binary := scratch / "wrenfield").write_bytes(program)
+    binary.chmod(0o755)
+    os.environ["PATH"] = f"{scratch}:{os.environ['PATH']}"
+    return binary
+
+
 class AnycastGroup(Group):
-    def __init__(self, binary, scratch):
+    def __init__(self, binary, scratch, more_lines=""):
         super().__init__(binary, scratch / "fleet", scratch)
         self.anycast = [f"::ffff:{V4}", V6]
         self.carrier = Carrier(self.logs)
         self.sites = [site.name for site in self.carrier.sites]
-        (scratch / "machines.txt").write_text(guide.MACHINES)
+        (scratch / "machines.txt").write_text(guide.MACHINES + more_lines)
         self.follow("init machines.txt")
         self.servers = [Machine(self, number, host) for number, host in enumerate(guide.HOSTS, 1)]
 

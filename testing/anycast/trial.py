@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import guide
-from machines import V4, V6, AnycastGroup
+from machines import V4, V6, AnycastGroup, install
 from network import shell
 
 import group as operator
@@ -293,11 +293,8 @@ def main():
     )
     parser.add_argument("--starve", type=int, metavar="SECONDS", help="only count a starved machine's flaps")
     options = parser.parse_args()
-    program, scratch = options.binary.read_bytes(), Path("/dev/shm")
-    shell(f"mount -t tmpfs none {scratch}")
-    (binary := scratch / "wrenfield").write_bytes(program)
-    binary.chmod(0o755)
-    os.environ["PATH"] = f"{scratch}:{os.environ['PATH']}"
+    binary = install(options.binary)
+    scratch = binary.parent
     operator.TIMEOUT_S = PATIENCE_S
     Link.family = socket.AF_INET6
 

@@ -21,6 +21,7 @@ enum { TX_FULL = 1, RX_FULL = 2, TX_AND_RX_ON = 3 };
 #define PSRAM ((uint8_t *)0x21000000)
 #define OUTBOX (PSRAM + SECTOR_BYTES)
 #define URGENT_OUTBOX (PSRAM + 64 * SECTOR_BYTES)
+#define LIST (PSRAM + 63 * SECTOR_BYTES)
 #define INBOX (OUTBOX + SECTORS * SECTOR_BYTES)
 enum { SECTOR_BYTES = 4096, SECTORS = 16, INBOX_SECTORS = 4 };
 enum { UNUSED_STACK = 0xa5 };
@@ -77,7 +78,7 @@ static bool agree(void *context, const uint8_t peer[32], uint8_t shared[32]) {
     return true;
 }
 
-const wrenfield_credentials *const board_credentials = (const wrenfield_credentials *)PSRAM;
+const struct provisions *const board_provisions = (const struct provisions *)PSRAM;
 
 wrenfield_platform board_platform(void) {
     static const uint8_t no_key[32];
@@ -90,7 +91,7 @@ wrenfield_platform board_platform(void) {
         .sector_bytes = SECTOR_BYTES,
         .sectors = SECTORS,
         .write_bytes = 8,
-        .agree = memcmp(board_credentials->private_key, no_key, sizeof no_key) ? NULL : agree,
+        .agree = memcmp(board_provisions->credentials.private_key, no_key, sizeof no_key) ? NULL : agree,
     };
 }
 
@@ -105,6 +106,12 @@ wrenfield_platform board_inbox_flash(void) {
     wrenfield_platform flash = board_platform();
     flash.context = INBOX;
     flash.sectors = INBOX_SECTORS;
+    return flash;
+}
+
+wrenfield_platform board_list_flash(void) {
+    wrenfield_platform flash = board_platform();
+    flash.context = LIST;
     return flash;
 }
 

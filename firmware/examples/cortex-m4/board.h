@@ -6,11 +6,19 @@
 
 enum uart { CONSOLE, MODEM, SECURE_ELEMENT };
 
-extern const wrenfield_credentials *const board_credentials;
+/* What a factory writes to each device. */
+struct provisions {
+    wrenfield_credentials credentials;
+    wrenfield_address home;
+    uint8_t list[WRENFIELD_LIST_BYTES];
+};
+
+extern const struct provisions *const board_provisions;
 
 wrenfield_platform board_platform(void);
 wrenfield_platform board_urgent_flash(void);
 wrenfield_platform board_inbox_flash(void);
+wrenfield_platform board_list_flash(void);
 uint64_t board_now_ms(void);
 /* Static data, and the deepest that the stack has been. */
 int board_peak_ram_bytes(void);

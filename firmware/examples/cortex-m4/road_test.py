@@ -14,9 +14,12 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 wrenfield, address, image, vehicle, credentials, *element_key = sys.argv[1:]
 TIMEOUT_S = 120
+HOST, PORT = address.rsplit(":", 1)
+HOME = socket.inet_pton(socket.AF_INET6, f"::ffff:{HOST}") + int(PORT).to_bytes(2, "big")
 RAM_BYTES = 24 * 1024
 AGREE = b"agree"
 BASE_POINT = b"\x09".ljust(32, b"\0")
@@ -32,7 +35,10 @@ class Tracker:
         self.reports, self.handshakes, self.peak_ram, self.hears = [], 0, 0, True
         ports = {name: socket.socketpair() for name in ("console", "modem", "element", "monitor")}
         qemu = ["qemu-system-arm", "-M", "mps2-an386", "-display", "none", "-semihosting", "-kernel", image]
-        qemu += ["-device", f"loader,file={credentials},addr=0x21000000,force-raw=on"]
+        # It starts with no list of addresses, and so must fetch one.
+        provisions = Path(f"{credentials}.provisions")
+        provisions.write_bytes(Path(credentials).read_bytes() + HOME)
+        qemu += ["-device", f"loader,file={provisions},addr=0x21000000,force-raw=on"]
         for name, (_, theirs) in ports.items():
             qemu += ["-chardev", f"socket,id={name},fd={theirs.fileno()}"]
         qemu += [
@@ -51,9 +57,8 @@ class Tracker:
         self.console, self.modem, self.element, self.monitor = (ours for ours, _ in ports.values())
         self.console.settimeout(TIMEOUT_S)
         self.lines = self.console.makefile()
-        host, port = address.rsplit(":", 1)
         self.radio = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.radio.connect((host, int(port)))
+        self.radio.bind(("127.0.0.1", 0))
         self.agreements, self.bytes_sent, self.has_coverage = 0, 0, True
         self.is_home_dead = False
         self.unread_from, self.is_element_busy = None, threading.Event()
@@ -111,11 +116,12 @@ class Tracker:
         while more := self.modem.recv(4096):
             *frames, unfinished = (unfinished + more).split(b"\xc0")
             for frame in frames if self.has_coverage else []:
-                self.bytes_sent += len(frame)
+                self.bytes_sent += len(frame) - len(HOME)
                 path_and_datagram = frame.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb")
-                # Both its addresses are the router's, and its port may as well stay.
-                if not (self.is_home_dead and path_and_datagram.startswith(b"\0")):
-                    self.radio.send(path_and_datagram[2:])
+                # Its port may as well stay.
+                to, datagram = path_and_datagram[1:19], path_and_datagram[19:]
+                if to[:16] == HOME[:16] and not (self.is_home_dead and to == HOME):
+                    self.radio.sendto(datagram, (HOST, int.from_bytes(to[16:], "big")))
 
     def downlink(self):
         while datagram := self.radio.recv(4096):
@@ -181,6 +187,13 @@ tracker.has_coverage = True
 tracker.report(1)
 late = json.loads(command("query", vehicle, "--last", "2", "--format", "json"))[0]
 assert 2000 <= late["received_ms"] - late["made_ms"] <= 1000 * TIMEOUT_S, "it did not say when that was made"
+
+# It has kept the list, so it need not hear from home after a reset.
+tracker.is_home_dead = True
+tracker.monitor.sendall(b"system_reset\n")
+tracker.wait_for("booted")
+tracker.report(1)
+tracker.is_home_dead = False
 
 # An urgent report overtakes a backlog, even across a reset.
 tracker.has_coverage = False

@@ -1,7 +1,7 @@
 /* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report,
  * and an urgent one if it starts with "!".
  * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). The modem has
- * one socket, and knows the group's addresses. A frame to it begins with the two bytes of a wrenfield_path. The modem
+ * one socket. A frame to it begins with the name of a source port, and the wrenfield_address to send to. The modem
  * sends an empty frame when it has found coverage. It announces each command on its console, and the next line
  * that starts with '=' is that command's result. */
 
@@ -13,10 +13,10 @@ enum { SLIP_END = 0xc0, SLIP_ESC = 0xdb, SLIP_ESC_END = 0xdc, SLIP_ESC_ESC = 0xd
 /* A fleet that pays for its data would hold reports for far longer. */
 enum { HOLD_MS = 200 };
 
-enum { MODEMS_ADDRESSES = 2 };
-
 static wrenfield_vehicle vehicle;
 static wrenfield_inbox inbox;
+static wrenfield_addresses list;
+static wrenfield_address addresses[1 + WRENFIELD_MAX_FURTHER_ADDRESSES];
 
 void wrenfield_panic(void) {
     console_say("panic", 0);
@@ -35,8 +35,8 @@ static void transmit(void) {
     uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
     wrenfield_path path;
     for (size_t length; (length = wrenfield_poll_transmit_on(&vehicle, board_now_ms(), datagram, &path));) {
-        put_escaped(path.address);
         put_escaped(path.port);
+        for (size_t at = 0; at < sizeof *addresses; at++) put_escaped(((uint8_t *)&addresses[path.address])[at]);
         for (size_t at = 0; at < length; at++) put_escaped(datagram[at]);
         uart_put(MODEM, SLIP_END);
     }
@@ -107,16 +107,22 @@ static void require(wrenfield_status status) {
 
 int main(void) {
     wrenfield_platform platform = board_platform();
-    require(wrenfield_init(&vehicle, board_credentials, &platform));
+    require(wrenfield_init(&vehicle, &board_provisions->credentials, &platform));
     platform = board_urgent_flash();
     require(wrenfield_init_urgent(&vehicle, &platform));
     platform = board_inbox_flash();
     require(wrenfield_init_inbox(&vehicle, &inbox, &platform));
-    wrenfield_set_paths(&vehicle, MODEMS_ADDRESSES, WRENFIELD_ONE_SOCKET);
+    platform = board_list_flash();
+    wrenfield_init_addresses(&vehicle, &list, &platform, board_provisions->list);
+    addresses[0] = board_provisions->home;
     wrenfield_hold_for(&vehicle, HOLD_MS);
     console_say("booted", wrenfield_pending(&vehicle));
     announce_command();
     for (uint8_t byte;;) {
+        if (wrenfield_addresses_have_changed(&vehicle)) {
+            const uint8_t further = wrenfield_further_addresses(&vehicle, addresses, addresses + 1);
+            wrenfield_set_paths(&vehicle, 1 + further, WRENFIELD_ONE_SOCKET);
+        }
         if (board_now_ms() >= wrenfield_next_deadline(&vehicle)) transmit();
         if (uart_get(MODEM, &byte)) on_modem_byte(byte);
         if (uart_get(CONSOLE, &byte)) on_console_byte(byte);

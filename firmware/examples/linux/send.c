@@ -2,7 +2,8 @@
  * A file stands where a tracker has flash, so what is unacknowledged is sent by the next run.
  *
  * Usage: send CREDENTIALS.BIN OUTBOX HOST PORT [HOST PORT]...
- * It sends to the first address whenever that works. */
+ * It sends to the first address whenever that works. The group's list adds others, and is kept in OUTBOX.addresses.
+ * To start with one, append addresses.bin to CREDENTIALS.BIN. */
 
 #define _GNU_SOURCE
 #include <err.h>
@@ -22,9 +23,10 @@
 enum { SECTOR_BYTES = 4096, SECTORS = 64, MAX_ADDRESSES = 8, SOCKETS = 2 * WRENFIELD_SOCKETS };
 
 static wrenfield_vehicle vehicle;
-static int outbox, has_lost;
-static struct sockaddr_storage addresses[MAX_ADDRESSES];
-static uint8_t address_count;
+static wrenfield_addresses list;
+static int outbox, list_file, has_lost;
+static struct sockaddr_storage addresses[MAX_ADDRESSES + WRENFIELD_MAX_FURTHER_ADDRESSES];
+static uint8_t address_count, told_count;
 /* IPv4's, and then IPv6's. Each is opened when it is first needed. */
 static struct pollfd sockets[SOCKETS];
 static wrenfield_path last_paths[SOCKETS];
@@ -35,12 +37,13 @@ static void random_bytes(void *context, uint8_t *bytes, size_t length) {
     if (getrandom(bytes, length, 0) != (ssize_t)length) err(1, "getrandom");
 }
 
+/* The context is the file. */
 static void flash_read(void *context, uint32_t address, uint8_t *bytes, size_t length) {
-    if (pread(outbox, bytes, length, address) != (ssize_t)length) err(1, "reading the outbox");
+    if (pread(*(int *)context, bytes, length, address) != (ssize_t)length) err(1, "reading the outbox");
 }
 
 static void flash_write(void *context, uint32_t address, const uint8_t *bytes, size_t length) {
-    if (pwrite(outbox, bytes, length, address) != (ssize_t)length) err(1, "writing the outbox");
+    if (pwrite(*(int *)context, bytes, length, address) != (ssize_t)length) err(1, "writing the outbox");
 }
 
 static void flash_erase(void *context, uint32_t address) {
@@ -62,6 +65,25 @@ static void look_up(const char *host, const char *port) {
         memcpy(&addresses[address_count++], it->ai_addr, it->ai_addrlen);
     }
     freeaddrinfo(found);
+}
+
+/* The list's addresses follow those that it was told. */
+static void follow_the_list(void) {
+    if (!wrenfield_addresses_have_changed(&vehicle)) return;
+    const bool is_ipv4 = addresses[0].ss_family == AF_INET;
+    const size_t ip_at = is_ipv4 ? offsetof(struct sockaddr_in, sin_addr) : offsetof(struct sockaddr_in6, sin6_addr);
+    const size_t port_at = offsetof(struct sockaddr_in, sin_port), ip_bytes = is_ipv4 ? 4 : 16;
+
+    wrenfield_address home = {.ip = {[10] = 0xff, 0xff}}, further[WRENFIELD_MAX_FURTHER_ADDRESSES];
+    memcpy(home.ip + 16 - ip_bytes, (uint8_t *)addresses + ip_at, ip_bytes);
+    memcpy(home.port, (uint8_t *)addresses + port_at, 2);
+    address_count = told_count;
+    for (uint8_t nth = 0, count = wrenfield_further_addresses(&vehicle, &home, further); nth < count; nth++) {
+        uint8_t *next = memcpy(&addresses[address_count++], addresses, sizeof *addresses);
+        memcpy(next + ip_at, further[nth].ip + 16 - ip_bytes, ip_bytes);
+        memcpy(next + port_at, further[nth].port, 2);
+    }
+    wrenfield_set_paths(&vehicle, address_count, WRENFIELD_SEVERAL_SOCKETS);
 }
 
 static void transmit(const uint8_t *datagram, size_t length, wrenfield_path path) {
@@ -108,6 +130,7 @@ static void receive(int nth) {
 static void step(void) {
     uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
     wrenfield_path path;
+    follow_the_list();
     for (size_t length; (length = wrenfield_poll_transmit_on(&vehicle, now_ms(), datagram, &path));) {
         transmit(datagram, length, path);
     }
@@ -125,6 +148,8 @@ int main(int argc, char **argv) {
     wrenfield_credentials credentials;
     FILE *file = fopen(argv[1], "rb");
     if (!file || fread(&credentials, sizeof credentials, 1, file) != 1) errx(1, "cannot read %s", argv[1]);
+    uint8_t enrolled[WRENFIELD_LIST_BYTES];
+    const bool has_a_list = fread(enrolled, sizeof enrolled, 1, file) == 1;
     fclose(file);
 
     outbox = open(argv[2], O_RDWR | O_CREAT | O_DSYNC, 0600);
@@ -132,11 +157,13 @@ int main(int argc, char **argv) {
     if (outbox < 0) err(1, "%s", argv[2]);
     /* New flash comes erased. */
     for (uint32_t sector = lseek(outbox, 0, SEEK_END) / SECTOR_BYTES; sector < SECTORS; sector++)
-        flash_erase(NULL, sector * SECTOR_BYTES);
+        flash_erase(&outbox, sector * SECTOR_BYTES);
     for (int at = 3; at < argc; at += 2) look_up(argv[at], argv[at + 1]);
+    told_count = address_count;
     for (int nth = 0; nth < SOCKETS; nth++) sockets[nth] = (struct pollfd){.fd = -1, .events = POLLIN};
 
     wrenfield_platform platform = {
+        .context = &outbox,
         .random = random_bytes,
         .flash_read = flash_read,
         .flash_write = flash_write,
@@ -151,7 +178,14 @@ int main(int argc, char **argv) {
     case WRENFIELD_FOREIGN_FLASH: errx(1, "the outbox is another vehicle's, or another version's");
     default: errx(1, "the outbox cannot be used");
     }
-    wrenfield_set_paths(&vehicle, address_count, WRENFIELD_SEVERAL_SOCKETS);
+
+    char *name;
+    if (asprintf(&name, "%s.addresses", argv[2]) < 0) err(1, "asprintf");
+    list_file = open(name, O_RDWR | O_CREAT, 0644);
+    if (list_file < 0 || ftruncate(list_file, SECTOR_BYTES)) err(1, "%s", name);
+    free(name);
+    platform.context = &list_file;
+    wrenfield_init_addresses(&vehicle, &list, &platform, has_a_list ? enrolled : NULL);
 
     char *line = NULL;
     ssize_t length;

@@ -74,6 +74,13 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let handshake = HandshakeSeed::new(Default::default(), &secret, &root, successor, &mut rng());
     let seeds = Seeds::new(handshake, &schedule, schedule.founded, &mut rng());
     let vehicle = root.enroll(SESSION, Secret::new([3; 32]), *seeds.handshake_key());
+    let addresses = ["192.0.2.1:7100", "192.0.2.65:7100"].map(|it| it.parse().unwrap());
+    let published = directory::Published {
+        list: root.sign_addresses(std::num::NonZeroU32::MIN, &addresses),
+        sites: vec![[].into(), [SiteId(1)].into()],
+    };
+    let mut signed = directory::Statements::default();
+    signed.take_addresses(&directory::Signed::new(published, 1, &root));
     let (format, root) = (Directory::FORMAT, root.public());
     let directory = Directory {
         successor,
@@ -84,7 +91,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         layout,
         schedule,
         seeds,
-        signed: Default::default(),
+        signed,
         flush_bytes: 4096,
         retention: None,
         quota: Default::default(),

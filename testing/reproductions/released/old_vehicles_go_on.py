@@ -1,5 +1,6 @@
 """The vehicles of the release that is given, as it builds them, report to a new group beside today's, through a rekey,
-a split, a fresh rekey and a blackout. All keep running, except that the C program starts anew each time."""
+a split, a fresh rekey and a blackout. All keep running, except that the C program starts anew each time.
+After their first reports the group publishes a list of addresses, which lengthens its welcomes."""
 
 import atexit
 import os
@@ -51,6 +52,11 @@ with open(enrolled("c-program")) as credentials, open(f"{group.root}/key", "wb")
 c_program = [f"{FIRMWARE}/target/send", key.name, f"{group.root}/flash", *to[5].split(":")]
 
 all_report("first")
+with open(f"{group.root}/plan.toml", "a") as plan:
+    for server in 1, 2, 3:
+        plan.write(f'[[further]]\naddress = "{to[server]}"\nsites = ["s{server}"]\n')
+group.must("init", "--update", plan.name)
+group.must("addresses", "publish")
 for change in "rekey", "split 0", "rekey --fresh":
     group.must(*change.split())
     all_report(change.replace(" ", ""))

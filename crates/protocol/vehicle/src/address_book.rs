@@ -64,13 +64,19 @@ impl AddressBook {
         serial > ours.map_or(0, |it| it.1.serial())
     }
 
-    /// Give it whatever the vehicle has made of a datagram. Returns whether the list has changed.
-    pub fn handle_event<O: Outbox, K: PrivateKey>(
+    /// Give it each datagram, with what the vehicle has made of it. Returns whether the list has changed.
+    #[inline(never)] // Firmware's stack is deepest while its caller checks a command.
+    pub fn handle<O: Outbox, K: PrivateKey>(
         &mut self,
         vehicle: &Vehicle<O, K>,
+        datagram: &[u8],
         event: &Event,
         now: Duration,
     ) -> bool {
+        // The echo comes first, so nobody off the path can have a signature checked, nor anybody more than one a request.
+        if let Ok(Datagram::List { echo, list }) = Datagram::parse(datagram) {
+            return self.echo.take_if(|it| *it == echo).is_some() && self.offer(vehicle, list);
+        }
         let Some((root, serial)) = vehicle.addresses_at_welcome() else {
             return false;
         };
@@ -109,19 +115,5 @@ impl AddressBook {
             out[..LIST_DATAGRAM_BYTES].copy_from_slice(&AddressList::request(echo));
             (LIST_DATAGRAM_BYTES, vehicle.path_that_worked())
         })
-    }
-
-    /// Give it every datagram. Returns whether the list has changed.
-    ///
-    /// The echo comes first, so nobody off the path can have a signature checked, and nobody on it more than one a request.
-    pub fn handle_datagram<O: Outbox, K: PrivateKey>(
-        &mut self,
-        vehicle: &Vehicle<O, K>,
-        datagram: &[u8],
-    ) -> bool {
-        let Ok(Datagram::List { echo, list }) = Datagram::parse(datagram) else {
-            return false;
-        };
-        self.echo.take_if(|it| *it == echo).is_some() && self.offer(vehicle, list)
     }
 }

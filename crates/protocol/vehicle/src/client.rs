@@ -6,11 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use wire::{BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
+use wire::{AddressList, BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
 
 use crate::{
     Acked, Event, FileStore, Inbox, Outbox, Outcome, PushError, Renumbered, Vehicle,
-    host_clock::HostClock, uplink::Uplink,
+    host_addresses::HostAddresses, host_clock::HostClock, uplink::Uplink,
 };
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
@@ -19,6 +19,7 @@ pub struct Client<O, K = Secret> {
     vehicle: Vehicle<O, K>,
     inbox: Option<Box<Inbox<FileStore>>>,
     uplink: Uplink,
+    addresses: Box<HostAddresses>,
     started: Instant,
     clock: HostClock,
 }
@@ -117,9 +118,12 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     /// For a vehicle that cannot look its group up yet. It keeps its reports until [`send_to`](Self::send_to) is called.
     pub fn unaddressed(credentials: Credentials<K>, outbox: O) -> Result<Self, ClientError> {
         credentials.check()?;
+        let clock = HostClock::open(outbox.directory());
+        let vehicle = Vehicle::new(credentials, outbox);
         let mut client = Self {
-            clock: HostClock::open(outbox.directory()),
-            vehicle: Vehicle::new(credentials, outbox),
+            clock,
+            addresses: Box::new(HostAddresses::open(&vehicle)),
+            vehicle,
             inbox: None,
             uplink: Uplink::new().map_err(ClientError::Socket)?,
             started: Instant::now(),
@@ -137,10 +141,30 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     }
 
     fn set_addresses(&mut self, group: impl ToSocketAddrs) -> Result<(), ClientError> {
-        let paths =
-            (group.to_socket_addrs()).and_then(|it| self.uplink.set_addresses(it.collect()));
-        self.vehicle.set_paths(paths.map_err(ClientError::Socket)?);
+        self.addresses.told = (group.to_socket_addrs().map_err(ClientError::Socket)?).collect();
+        self.use_addresses().map_err(ClientError::Socket)
+    }
+
+    fn use_addresses(&mut self) -> io::Result<()> {
+        let paths = self.uplink.set_addresses(self.addresses.all())?;
+        self.vehicle.set_paths(paths);
         Ok(())
+    }
+
+    /// Gives it the `addresses.bin` that `wrenfield enroll` wrote, so that it has [further addresses](crate::AddressBook) before its
+    /// first handshake. It fetches later lists by itself, and keeps them beside its outbox. Returns whether this one was taken.
+    pub fn offer_addresses(&mut self, list: &[u8; AddressList::BYTES]) -> bool {
+        let is_taken = self.addresses.book.offer(&self.vehicle, list);
+        self.follow_the_list(is_taken);
+        is_taken
+    }
+
+    fn follow_the_list(&mut self, has_changed: bool) {
+        if has_changed {
+            self.addresses.store();
+            // If it fails, the addresses in use stay. It does while the client has yet to be told one.
+            let _ = self.use_addresses();
+        }
     }
 
     /// The state machine inside, and through it the outbox.
@@ -286,6 +310,12 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             self.uplink.send(&buffer[..transmit.len], transmit.path);
         }
 
+        if let Some((len, path)) =
+            (self.addresses.book).poll_transmit(&self.vehicle, rng, &mut buffer)
+        {
+            self.uplink.send(&buffer[..len], path);
+        }
+
         let deadline = match &self.inbox {
             Some(inbox) => inbox.next_deadline(&self.vehicle),
             None => self.vehicle.next_deadline(),
@@ -309,7 +339,11 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                     inbox.handle_event(event);
                     inbox.settle(&self.vehicle, now);
                 }
-                match event.map_err(ClientError::Outbox)? {
+                let event = event.map_err(ClientError::Outbox)?;
+                let has_changed =
+                    (self.addresses.book).handle(&self.vehicle, datagram, &event, now);
+                self.follow_the_list(has_changed);
+                match event {
                     Event::Acked(Acked {
                         renumbered: Some(it),
                         ..

@@ -54,6 +54,8 @@ mod flight;
 mod handshake;
 mod hold;
 #[cfg(feature = "std")]
+mod host_addresses;
+#[cfg(feature = "std")]
 mod host_clock;
 mod inbox;
 mod keys;

@@ -168,6 +168,11 @@ impl Steering {
         self.on(address as u8, socket)
     }
 
+    /// Ends a stay at a further address now.
+    pub fn try_home(&mut self) {
+        self.home_at_s = 0;
+    }
+
     pub fn last_to_work(&self) -> Path {
         self.on(self.address, self.socket)
     }

@@ -219,6 +219,7 @@ fn every_kind_of_datagram() -> Vec<Vec<u8>> {
         .datagrams
         .into_iter()
         .chain(unsealed.map(|reply| reply.to_vec()))
+        .chain([wire::AddressList::request(0).into()])
         .collect()
 }
 

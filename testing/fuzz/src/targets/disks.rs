@@ -145,7 +145,7 @@ pub const CHECKSUMMED_FILES: Target = Target {
     },
     seeds: || {
         vec![
-            postcard(&(&FOUNDING.directory, 0u8)),
+            directory::GroupVersion::CURRENT.scope(|| postcard(&(&FOUNDING.directory, 0u8))),
             postcard(&checkpoint_file()),
             with_checksum(&postcard(&checkpoint_file())),
         ]

@@ -3,6 +3,7 @@
 //! A tag or a checksum would turn away nearly every input before its parser saw it. So where there is
 //! one, a target supplies a true one.
 
+mod addresses;
 mod commands;
 mod datagrams;
 mod disks;
@@ -29,6 +30,8 @@ pub const ALL: &[Target] = &[
     datagrams::PACKET_TO_GROUP,
     datagrams::REPLIES_TO_VEHICLE,
     datagrams::PROXY,
+    addresses::LIST_TO_VEHICLE,
+    addresses::SIGNED_LIST,
     commands::ENVELOPE,
     commands::REPLIES_TO_INBOX,
     commands::TO_MAILBOX,

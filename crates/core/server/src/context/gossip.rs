@@ -375,6 +375,43 @@ mod tests {
     }
 
     #[test]
+    fn a_list_of_addresses_spreads_only_from_the_root_and_only_once_it_is_finalised() {
+        let with_list = |mut directory: Directory, seed, serial: u32| {
+            let root = wire::RootKey::from_seed(&[seed; 32]);
+            let (list, sites) = (
+                root.sign_addresses(serial.try_into().unwrap(), &[]),
+                Vec::new(),
+            );
+            let signed = directory::Signed::new(
+                directory::Published { list, sites },
+                directory.group,
+                &root,
+            );
+            directory.signed.take_addresses(&signed);
+            directory
+        };
+        let mut gossip = Gossip::new(of_the_previous_release(), None, Vec::new());
+        let mut hear = |directory| gossip.hear(&directory, Vec::new(), true);
+        assert_eq!(
+            hear(with_list(of_the_previous_release(), 1, 5)),
+            Err(Invalid::Malformed)
+        );
+        assert_eq!(hear(with_list(finalised(), 9, 6)), Err(Invalid::Forged));
+        for serial in [5, 4] {
+            hear(with_list(finalised(), 1, serial)).unwrap();
+        }
+        hear(Directory {
+            version: 9,
+            ..finalised()
+        })
+        .unwrap();
+        assert_eq!(
+            gossip.directory().signed.address_list().unwrap().serial(),
+            5
+        );
+    }
+
+    #[test]
     fn a_finalisation_is_news_at_any_version_and_no_later_directory_undoes_it() {
         let mut gossip = Gossip::new(of_the_previous_release(), None, Vec::new());
         let mut before = Header::default();

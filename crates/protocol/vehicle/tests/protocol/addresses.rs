@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroU32};
 
 use wire::{AddressList, Datagram, RootKey};
-use wrenfield_vehicle::AddressBook;
+use wrenfield_vehicle::{AddressBook, Paths, Ports, Sent};
 
 use crate::world::{HOUR, World, secs};
 
@@ -14,6 +14,11 @@ const THIEFS: [&str; 2] = [HOME, "203.0.113.6:53"];
 fn signed(root: &RootKey, serial: u32, addresses: &[&str]) -> AddressList {
     let addresses = Vec::from_iter(addresses.iter().map(|it| it.parse().unwrap()));
     root.sign_addresses(NonZeroU32::new(serial).unwrap(), &addresses)
+}
+
+fn takes(book: &mut AddressBook, world: &mut World, reply: &[u8]) -> bool {
+    let event = world.deliver(reply);
+    book.handle(&world.vehicle, reply, &event, world.now)
 }
 
 struct Tracker {
@@ -37,7 +42,7 @@ impl Tracker {
         let Self { world, book, .. } = self;
         world.report_every(secs(5), 1);
         for event in world.events.clone() {
-            book.handle_event(&world.vehicle, &event, world.now);
+            book.handle(&world.vehicle, &[], &event, world.now);
         }
         world.events.clear();
         let mut out = [0; _];
@@ -46,7 +51,7 @@ impl Tracker {
                 panic!("not a request")
             };
             self.requests.push(echo);
-            answer.inspect(|it| _ = book.handle_datagram(&world.vehicle, &it.reply(echo)));
+            answer.inspect(|it| _ = takes(book, world, &it.reply(echo)));
         }
     }
 
@@ -145,10 +150,10 @@ fn a_reply_from_off_the_path_is_not_taken_and_spoils_nothing() {
     let list = signed(&tracker.world.group.root, 5, &OURS);
     tracker.world.group.addresses = 5;
     tracker.report(None);
-    let (echo, vehicle) = (tracker.requests[0], &tracker.world.vehicle);
+    let (echo, book, world) = (tracker.requests[0], &mut tracker.book, &mut tracker.world);
 
-    assert!(!tracker.book.handle_datagram(vehicle, &list.reply(!echo)));
-    assert!(tracker.book.handle_datagram(vehicle, &list.reply(echo)));
+    assert!(!takes(book, world, &list.reply(!echo)));
+    assert!(takes(book, world, &list.reply(echo)));
 }
 
 #[test]
@@ -182,4 +187,19 @@ fn a_list_adds_only_addresses_of_homes_family_and_only_if_it_names_home() {
     assert!(
         tracker.beside("10.0.0.1:7100").is_empty() && tracker.beside("192.0.2.1:7101").is_empty()
     );
+}
+
+#[test]
+fn each_handshake_begins_at_home_however_well_a_further_address_answers() {
+    let mut world = World::connected(1, HOUR).with_paths(Paths::new(2, Ports::Fixed));
+    world.link.is_dead = Some(|path| path.address == 0);
+    world.report_every(secs(5), 3);
+    assert_eq!(world.sent.last().unwrap().path.address, 1);
+
+    world.group.roll(world.now);
+    world.report_every(secs(5), 1);
+
+    let hello = world.sent.iter().find(|it| it.what == Sent::Hello);
+    assert_eq!(hello.unwrap().path.address, 0);
+    world.assert_all_saved_once();
 }

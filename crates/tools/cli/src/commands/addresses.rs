@@ -9,7 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use authority::{AtomicFile, Paths};
+use authority::{AtomicFile, Paths, Plan};
+use directory::{GroupVersion, Published};
 use wire::{AddressList, Datagram, MAX_DATAGRAM_BYTES};
 
 use crate::{
@@ -91,19 +92,40 @@ impl Addresses {
     }
 }
 
+/// For a command that signs the group's list again, which a thief may have chosen.
+pub fn unplanned(published: Option<&Published>, plan: &Plan) -> Option<String> {
+    let planned = plan.listed_addresses();
+    let strangers = not_among(published, &planned);
+    (!strangers.is_empty()).then(|| {
+        format!(
+            "the root sends vehicles to {}, which the plan here lacks; if you did not choose that, run `wrenfield addresses publish`",
+            text::list(strangers)
+        )
+    })
+}
+
+fn not_among<T>(published: Option<&Published>, planned: &[(SocketAddr, T)]) -> Vec<SocketAddr> {
+    let listed = published.into_iter().flat_map(Published::addresses);
+    Vec::from_iter(
+        listed
+            .map(|it| it.0)
+            .filter(|it| planned.iter().all(|new| new.0 != *it)),
+    )
+}
+
 fn publish(target: &Target, consent: &Consent, paths: &Paths) -> anyhow::Result<Group> {
     let mut authority = mandate::root_key(paths, "publishing addresses")?;
     let mut group = survey::reach(&mut authority, target, paths)?;
     let survey = Survey::take(&authority, &mut group)?;
     authority.check_root(&survey.statements())?;
+    ensure!(
+        survey.latest().group_version >= GroupVersion::V4,
+        api::Refusal::NotFinalised
+    );
     let seen = survey.signed(&authority);
-    let planned = authority.plan().listed_addresses();
-    let present = seen.published().into_iter().flat_map(|it| it.addresses());
-    let dropped = present
-        .map(|it| it.0)
-        .filter(|it| planned.iter().all(|new| new.0 != *it));
+    let dropped = not_among(seen.published(), &authority.plan().listed_addresses());
     // The plan in an old copy of the folder would undo a later one's.
-    if let dropped @ [_, ..] = &Vec::from_iter(dropped)[..] {
+    if !dropped.is_empty() {
         consent.ask(&format!(
             "The plan here lacks {}, which vehicles have now. One that was told to send to such an address would use no other.",
             text::list(dropped)

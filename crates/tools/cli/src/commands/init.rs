@@ -105,13 +105,16 @@ impl Init {
 
 fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
     let described = file.map(Plan::load).transpose()?;
+    let mut servers = Authority::open(paths.dir())?.into_provisioner();
+    let ours = servers.plan();
+    let is_about_further_alone =
+        |it: &Plan| ours.anycast.is_empty() && !(it.further.is_empty() && ours.further.is_empty());
     anyhow::ensure!(
         described
             .as_ref()
-            .is_none_or(|it| !it.anycast.is_empty() || !it.further.is_empty()),
-        "the file names no anycast address, and --update takes only those and their BGP sessions; add an `anycast` line"
+            .is_none_or(|it| !it.anycast.is_empty() || is_about_further_alone(it)),
+        "the file names no anycast address, and --update takes only addresses and BGP sessions; add an `anycast` line"
     );
-    let mut servers = Authority::open(paths.dir())?.into_provisioner();
     // Others may have added or removed servers. A group that has yet to start can still have its files corrected.
     match Target::default()
         .connect(paths)
@@ -147,7 +150,24 @@ fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
             crate::text::list(&further.sites)
         );
     }
-    for (id, server) in servers.plan().in_service() {
+    if !described.anycast.is_empty() {
+        say_what_to_copy(paths, servers.plan());
+    } else if servers.plan().router.is_some() {
+        println!(
+            "wrote {}; restart the router with it",
+            paths.router_config().display()
+        );
+    }
+    if listed != servers.plan().listed_addresses() {
+        println!(
+            "Once the servers answer at their addresses, tell the vehicles with `wrenfield addresses publish`."
+        );
+    }
+    Ok(())
+}
+
+fn say_what_to_copy(paths: &Paths, plan: &Plan) {
+    for (id, server) in plan.in_service() {
         let folder = paths.routing_folder(id);
         println!(
             "wrote {}, for the server at {}",
@@ -159,10 +179,4 @@ fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
         "Copy {ANYCAST_FILE} and {BIRD_FILE} from each folder to its machine. Then restart the server there, and run \
          `birdc configure`. A provisioner keeps the plan that it was issued with, so issue new ones."
     );
-    if listed != servers.plan().listed_addresses() {
-        println!(
-            "Once the servers answer at their addresses, tell the vehicles with `wrenfield addresses publish`."
-        );
-    }
-    Ok(())
 }

@@ -361,6 +361,9 @@ impl Roll {
         {
             println!("{allowed}");
         }
+        if let Some(unplanned) = super::addresses::unplanned(signed.published(), authority.plan()) {
+            println!("{unplanned}");
+        }
         authority.note_credentials(&signed.credentials)?;
         authority.note_prefixes(&signed.prefixes)?;
         rekey_fresh_at(authority, group, survey, (signed, surveyed), cut_off)

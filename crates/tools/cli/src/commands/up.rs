@@ -289,8 +289,9 @@ impl Running<'_> {
         controls: &Controls,
         kills: &Receiver<Kill>,
     ) -> anyhow::Result<()> {
-        let tallies =
-            demo::start(router.listen, fleet).context("cannot start the demo vehicles")?;
+        let further = router.further.iter().map(|it| it.listen);
+        let addresses = [router.listen].into_iter().chain(further).collect();
+        let tallies = demo::start(addresses, fleet).context("cannot start the demo vehicles")?;
         let mut ticker = Ticker::new();
         while self.rest() {
             for (role, status) in self.processes.reap()? {

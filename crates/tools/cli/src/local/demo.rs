@@ -15,7 +15,7 @@ use std::{
 
 use rand::Rng;
 use udp::{Incoming, Options, Outgoing, Socket};
-use vehicle::{Credentials, Event, Inbox, MemoryOutbox, MemoryStore, Vehicle};
+use vehicle::{Credentials, Event, Inbox, MemoryOutbox, MemoryStore, Paths, Ports, Vehicle};
 use wire::MAX_DATAGRAM_BYTES;
 
 /// Five times the pace of a real fleet, so that a few vehicles give something to watch.
@@ -44,9 +44,9 @@ impl Tally {
     }
 }
 
-/// The vehicles run until the receiver is dropped, or their socket fails.
+/// The first of the router's `addresses` is home. The vehicles run until the receiver is dropped, or their socket fails.
 pub fn start(
-    router: SocketAddr,
+    addresses: Vec<SocketAddr>,
     fleet: Vec<Credentials>,
 ) -> io::Result<Receiver<io::Result<Tally>>> {
     let options = Options {
@@ -55,12 +55,13 @@ pub fn start(
         ..Options::default()
     };
     let socket = Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), options)?;
-    let vans = fleet.into_iter().map(Van::new).collect();
+    let paths = Paths::new(addresses.len().try_into().unwrap_or(u8::MAX), Ports::Fixed);
+    let vans = fleet.into_iter().map(|it| Van::new(it, paths)).collect();
     let (outgoing, tally) = Default::default();
     let mut demo = Demo {
         vans,
         socket,
-        router,
+        addresses,
         outgoing,
         tally,
         started: Instant::now(),
@@ -77,7 +78,7 @@ pub fn start(
 struct Demo {
     vans: Vec<Van>,
     socket: Socket,
-    router: SocketAddr,
+    addresses: Vec<SocketAddr>,
     outgoing: Outgoing,
     tally: Tally,
     started: Instant,
@@ -176,8 +177,9 @@ impl Demo {
             while let Some(transmit) =
                 inbox.poll_transmit(vehicle, now, &mut rand::rng(), &mut buffer)
             {
+                let to = self.addresses[usize::from(transmit.path.address)];
                 self.outgoing
-                    .push(self.router, Some(source), &[&buffer[..transmit.len]]);
+                    .push(to, Some(source), &[&buffer[..transmit.len]]);
             }
         }
     }
@@ -195,12 +197,14 @@ struct Van {
 }
 
 impl Van {
-    fn new(credentials: Credentials) -> Self {
+    fn new(credentials: Credentials, paths: Paths) -> Self {
         let mut rng = rand::rng();
         let Ok(inbox) = Inbox::open(MemoryStore::default(), credentials.session());
+        let mut vehicle = Vehicle::new(credentials, MemoryOutbox::new(OUTBOX_REPORTS));
+        vehicle.set_paths(paths);
         Self {
             inbox,
-            vehicle: Vehicle::new(credentials, MemoryOutbox::new(OUTBOX_REPORTS)),
+            vehicle,
             due_at: VecDeque::new(),
             latitude: rng.random_range(48.82..48.90),
             longitude: rng.random_range(2.26..2.42),

@@ -2,6 +2,7 @@
 //!
 //! Nothing here asserts how fast anything is. Tests poll, and give up only after [`rig::DEADLINE`].
 
+mod addresses;
 mod anycast;
 mod anycast_files;
 mod archive;

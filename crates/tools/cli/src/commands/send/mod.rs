@@ -166,6 +166,11 @@ impl Identity {
         if self.steady_clock {
             client.trust_the_wall_clock();
         }
+        // One that is missing or stale costs only a fetch.
+        let enrolled = fs::read(file.with_file_name(authority::ADDRESSES_FILE)).ok();
+        if let Some(list) = enrolled.and_then(|it| it.try_into().ok()) {
+            client.offer_addresses(&list);
+        }
         let (vehicle, urgent) = (client.vehicle_mut(), folder.join("urgent"));
         if has_urgent_reports || urgent.exists() {
             let outbox = DiskOutbox::open(urgent, vehicle.certificate(), URGENT_LINES)?;
