@@ -66,6 +66,20 @@ A floor allows for that: the quickest round trip, plus 1.25 times as much or 100
 
 With 5,000 vehicles calm costs 1.003. In the first second, which includes the election, the whole fleet's p99 was 280, 407 and 467 ms, and the victims' 477, 453 and 495.
 
+### With quicker elections
+
+Once a busy leader was missed by its frames, the first second was no longer the worst. These are the worst second's p99 of the whole fleet, and then of its victims, with 5,000 vehicles.
+
+| Routes | A server | A site | Two sites |
+|---|---|---|---|
+| The aim | 250, 350 | 350 | 400 |
+| 1 s | 239, 279 | 270, 277 | 349, 355 |
+| 10 s | **263, 393** | 275, 284 | 349, 354 |
+| 10 s, on another seed | **265, 396** | 277, 286 | 349, 355 |
+
+A server misses with 10 s routes. I did not trace it, but the figures fit the budget's own caution. A victim is in debt when it tries home again after 2 s, so the floor holds that copy back, which gives 280 ms. That try has a single copy,
+so the few that need a second wait 390. To stay away for 30 s from the first would avoid it, and would keep lossy radios from home.
+
 ## The budget
 
 A copy costs what 80 acks earn, up to a debt of 8. That bounds needless copies at 1.25%, and the spike's 4.2 cannot come back. Debt above 3 widens the margin, so a jittery radio keeps some budget for a real fault.
