@@ -38,6 +38,6 @@ Chips come erased. Files and RAM do not, so both examples changed, and the chang
 ## What is left
 
 No number of reads can prove that the next one is true. A chip that hides every checkpoint from one scan, passes the survey, and hides them from the next scan still has its stake erased.
-That takes two spells in one boot. The stakes hold no reports of this release, and the earlier defences still tell of a loss there. `Misread::AroundSurveys` keeps their tests.
+That took two spells in one boot, and [now takes four](bug-3293-two-spells-passed-for-new-flash.md). The stakes hold no reports of this release, and the earlier defences still tell of a loss there. `Misread::AroundSurveys` keeps their tests.
 
 Flash with ECC may object to the probe's second write. That happens only while it misreads, and touches the first record of a stake, which is never a report.

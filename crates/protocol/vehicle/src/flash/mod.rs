@@ -169,15 +169,17 @@ impl<F: Flash> FlashOutbox<F> {
         let mut records = Records::new(flash);
         let look = |records: &Records<F>| reading::agreed(|| Scan::of(records, owner))?;
         let mut scan = look(&records)?;
-        // It looks twice, with a proof between that the chip answers, so no one spell of misreads spoils both looks.
-        if scan.checkpoints.durable_front.is_none() && records.flash.can_misread() {
+        // Between any two looks is a proof that the chip reads, so no one spell of misreads spoils both.
+        for round in 0..=survey::ROUNDS {
+            if scan.checkpoints.durable_front.is_some() || !records.flash.can_misread() {
+                break;
+            }
             // Text reads flawlessly through a top bit that is stuck low.
             if !(records.shows_flawless_reports() && survey::takes_every_line_high(&records.flash))
             {
-                records.prove_that_it_reads()?;
-                scan = look(&records)?;
-                if scan.checkpoints.durable_front.is_none() {
-                    records.prove_that_it_answers(&scan)?;
+                match round < survey::ROUNDS {
+                    true => records.prove_that_it_reads()?,
+                    false => records.prove_that_it_answers(&scan)?,
                 }
             }
             scan = look(&records)?;

@@ -10,6 +10,10 @@
 
 use super::{Flash, record::MAX_WRITE_BYTES};
 
+/// No read can prove that the next is true. So flash must pass this many surveys, each followed by a look that shows no
+/// record. To fool that takes a spell of misreads for each look, and a lull for each survey.
+pub const ROUNDS: usize = 3;
+
 /// It clears only bits that are clear at the start of every record, so it changes no cell of a sector that has one.
 /// They are the top of an outbox's serial, and beyond any that an inbox's flash can last to.
 const PROBE: [u8; MAX_WRITE_BYTES as usize] = {

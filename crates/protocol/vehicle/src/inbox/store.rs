@@ -83,18 +83,20 @@ impl<F: Flash> FlashStore<F> {
         })
     }
 
-    /// Flash that seemed blank may only be misreading. So it must pass a survey. Then it stakes an exposed slot, and looks
+    /// Flash that seemed blank may only be misreading. So it must pass the surveys. Then it stakes an exposed slot, and looks
     /// again once that has answered.
     #[inline(never)] // Its buffer must not be on the stack of a caller that checks a signature.
     fn save_the_first(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
         let scratch = &mut InboxRecord([0; _]);
-        for slot in 0..self.slots {
-            if !self.is_exposed(slot)
-                || !survey::reads_its_cells(&mut self.flash, slot * self.slot_bytes)
-            {
-                continue;
-            } else if self.latest(scratch)?.is_some() {
-                return Err(FlashError::Unsteady);
+        'slots: for slot in 0..self.slots {
+            for _ in 0..survey::ROUNDS {
+                if !self.is_exposed(slot)
+                    || !survey::reads_its_cells(&mut self.flash, slot * self.slot_bytes)
+                {
+                    continue 'slots;
+                } else if self.latest(scratch)?.is_some() {
+                    return Err(FlashError::Unsteady);
+                }
             }
             // Once each bit has read both ways, no fault that lasts can hide another record.
             (scratch.0.iter_mut().zip(&record.0)).for_each(|(to, it)| *to = !it);

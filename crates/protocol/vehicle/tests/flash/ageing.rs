@@ -241,6 +241,23 @@ fn nor_does_it_change_a_sector_that_is_in_use_whatever_the_misread() {
     }
 }
 
+/// Bug 3293. Four sectors that are full have a checkpoint in the stake.
+#[test]
+fn nor_do_two_spells_in_one_boot() {
+    let (mut outbox, shared) = Chip::new(4, 8).boot();
+    while outbox.push(&report(outbox.len())).is_ok() {}
+    let chip = shared.copy();
+    assert_eq!(chip.bytes[0], 4, "the stake has no checkpoint");
+    for misread in Misread::lulls() {
+        let shared = chip.powered();
+        shared.0.borrow_mut().misread = Some(misread.clone());
+        if let Ok(opened) = FlashOutbox::open(shared.clone(), &OWNER) {
+            assert_eq!(opened.len(), outbox.len(), "{misread:?}");
+        }
+        assert!(shared.copy().bytes[0] == 4, "it was erased: {misread:?}");
+    }
+}
+
 #[test]
 fn reports_of_plain_text_are_found_though_both_checkpoints_are_erased() {
     let (mut outbox, shared) = Chip::new(8, 8).boot();

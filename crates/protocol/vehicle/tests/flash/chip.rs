@@ -43,8 +43,10 @@ pub enum Misread {
     /// These reads, counted from the boot, give this for every byte.
     Spell(Range<usize>, u8),
     /// Every read gives erased bytes, but for those of a survey, which are of pages and come before any erasure.
-    /// It is as if two spells had fallen on either side of that.
+    /// It is as if a spell had fallen on either side of each.
     AroundSurveys,
+    /// Every read gives erased bytes, but for these, which lie between two spells.
+    Lull(Range<usize>),
     /// These bytes read as erased.
     Blank(Range<usize>),
     /// Each byte comes one place late, as after a wrong count of dummy cycles.
@@ -65,6 +67,12 @@ pub enum Misread {
 }
 
 impl Misread {
+    /// Two spells, with a short or a long time between them, anywhere in a boot's first reads.
+    pub fn lulls() -> impl Iterator<Item = Self> {
+        let starts = (0..1000).step_by(13);
+        starts.flat_map(|at| [9, 48, 150].map(|reads| Self::Lull(at..at + reads)))
+    }
+
     /// Faults that leave most of each read right.
     pub fn partial() -> impl Iterator<Item = Self> {
         let lanes = [1, 2, 4]
@@ -198,6 +206,7 @@ impl Flash for Shared {
                 chip.misread = None;
             }
             Some(Misread::Spell(reads, byte)) if reads.contains(&chip.reads) => bytes.fill(*byte),
+            Some(Misread::Lull(reads)) if !reads.contains(&chip.reads) => bytes.fill(0xff),
             Some(Misread::Blank(blank)) if blank.contains(&range.start) => bytes.fill(0xff),
             Some(Misread::AroundSurveys) if ![1, 255, 256].contains(&bytes.len()) => {
                 bytes.fill(0xff)

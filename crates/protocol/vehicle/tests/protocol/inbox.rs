@@ -385,7 +385,7 @@ fn a_finished_command_that_has_no_second_copy_outlasts_a_spell() {
     }
 }
 
-/// Bug 3152. Release 0.2.0 kept one copy of a finished record, which could be in the first slot.
+/// Bugs 3152 and 3293. Release 0.2.0 kept one copy of a finished record, which could be in the first slot.
 #[test]
 fn so_does_one_that_an_earlier_release_finished_whatever_the_misread() {
     let (mut bench, envelope) = after_a_command(6, false);
@@ -395,7 +395,8 @@ fn so_does_one_that_an_earlier_release_finished_whatever_the_misread() {
     chip.bytes[2 * 4096..].fill(0xff);
     let spells = [0, 0x5a, 0xff].map(|it| Misread::Spell(0..usize::MAX, it));
     let pages = (0..8).map(high_in_every_page);
-    for misread in spells.into_iter().chain(pages).chain(Misread::partial()) {
+    let all = spells.into_iter().chain(pages).chain(Misread::partial());
+    for misread in all.chain(Misread::lulls()) {
         bench.chip = chip.powered();
         bench.chip.0.borrow_mut().misread = Some(misread.clone());
         let store = FlashStore::new(bench.chip.clone()).unwrap();
@@ -409,6 +410,27 @@ fn so_does_one_that_an_earlier_release_finished_whatever_the_misread() {
         let command = bench.inbox.command();
         assert!(command.is_none(), "handed over again after {misread:?}");
         assert_eq!(bench.offer(&envelope), Some(Handled::Done), "{misread:?}");
+    }
+}
+
+#[test]
+fn a_power_cut_in_a_new_chips_first_save_does_not_have_it_refused() {
+    for (byte, length) in [(0, 0), (b'a', 1024), (0, 1024), (0xff, 1024)] {
+        let mut bench = Bench::new(1);
+        let envelope = bench.sign(command(1, 1, &vec![byte; length]));
+        let mut blank = bench.chip.copy();
+        blank.wipe(0..blank.bytes.len(), 0xff);
+        for power in (1..16_000).step_by(61) {
+            bench.chip = blank.powered();
+            bench.reboot();
+            bench.chip.0.borrow_mut().power = power;
+            bench.offer(&envelope);
+            bench.reboot();
+            if bench.inbox.command().is_none() {
+                bench.offer(&envelope);
+            }
+            assert!(bench.inbox.command().is_some(), "{byte} {length} {power}");
+        }
     }
 }
 
