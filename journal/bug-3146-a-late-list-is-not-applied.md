@@ -19,6 +19,6 @@ The rest is still named, with exit 1: a date that is in no lost span, a report t
 | The shard searches by position, which no clock can upset | It needs a read from disk between a call and its entry, and a new format |
 | Repeat `erase` as it is | It destroys the later reports |
 
-Dates can mislead the search if the clocks stepped across the whole span between two of the van's reports. So the command prints how many it has erased.
+Dates misled the search if the clocks had stepped across the whole span, which was [bug 3290](bug-3290-a-late-list-erased-later-reports.md).
 
 **Tests.** `histories/endings_that_a_recovery_cannot_take.py` with `late` and `hidden`, `histories/list_of_endings_outlasts_the_disks.py late`, and `histories/given_up_shard_lacks_a_listed_erasure.py`.

@@ -175,6 +175,7 @@ paths:
         - { name: since_ms, in: query, description: "The earliest date. Not with `last`.", schema: { $ref: "#/components/schemas/Time" } }
         - { name: until_ms, in: query, description: "Stop before this date. Not with `last`.", schema: { $ref: "#/components/schemas/Time" } }
         - { name: made, in: query, description: "Have those dates go by `made_ms`, in the reports that have it.", schema: { type: boolean } }
+        - { name: saved_by, in: query, description: "Leave out the reports that were saved after this group time, such as the `at` of an ending. Unlike a date, that never falls along a session.", schema: { type: integer, format: int64, minimum: 0 } }
         - { name: limit, in: query, description: The most reports in the answer., schema: { type: integer, format: int64, minimum: 1 } }
       responses:
         "200":

@@ -274,8 +274,9 @@ class CommandJudge:
             )
         # Such a group cannot tell an id that it no longer keeps from one that 0.2.0 did and forgot.
         if reason == "may_have_arrived" and self.main.of["founded_before_version_3"]:
-            if self.has_cause(command, "expired", e) and "replaced" in self.known(command, e):
-                return self.may_be_forgotten(command, e)
+            has_no_fate = self.has_cause(command, "expired", e) and "replaced" in self.known(command, e)
+            if has_no_fate and self.may_be_forgotten(command, e):
+                return True
         surely_unoffered = {"cancelled"} if self.is_after_a_loss(e) else NEVER_OFFERED
         return reason == "may_have_arrived" and not self.known(command, e) & surely_unoffered
 

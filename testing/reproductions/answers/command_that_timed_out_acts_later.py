@@ -42,8 +42,9 @@ def cli(*args):
 
 
 def finish(servers, method, path, body=...):
+    """A wait for every voter, of which server 1 is one, would outlast the first call's copies."""
     for server in servers:
-        answer = https.call(group, server, "admin", method, f"/v1/sessions/{path}", body)
+        answer = https.call(group, server, "admin", method, f"/v1/sessions/{path}", body, https.NO_WAIT)
         print(method, path, "at", server, answer)
         if https.is_in_force(*answer):
             return True

@@ -33,7 +33,9 @@ def lag(to):
 
 
 def command(method, path, body=...):
-    assert https.is_in_force(*https.call(group, VIA, "admin", method, f"/v1/sessions/{path}", body))
+    """It must return before its first copy arrives, and a wait for every voter would outlast that."""
+    answer = https.call(group, VIA, "admin", method, f"/v1/sessions/{path}", body, https.NO_WAIT)
+    assert https.is_in_force(*answer), answer
 
 
 def is_revoked(session):

@@ -3,20 +3,22 @@ operator makes an unsafe recovery with no list that has those changes.
 
 `hidden`: a client then erases the van's first report only. The list turns up, and its erasure must be repeated (bug 3145).
 `late`: the van reports again. The list turns up, and must be put in force, and spare those reports (bug 3146).
+With `stepped` the clocks are first set back, so the erasure must spare them all the same, or be named (bug 3290).
 `unlisted`: the changes are calls of the API, which must not succeed, and must last once they are confirmed (bug 3147).
 With `said` they are not confirmed, and the recovery must warn of that."""
 
 import os
 import sys
+import time
 from pathlib import Path
 
-from group import need, verdict, wait_for
+from group import is_refused, need, verdict, wait_for
 from https import call, is_in_force
 from sources_rig import say
 from survivors_rig import LOST, Survivors
 
 os.environ.pop("WRENFIELD_ENDINGS", None)
-g = Survivors()
+g = Survivors(shim="stepped" in sys.argv)
 
 
 def finish(action, body=...):
@@ -64,10 +66,23 @@ g.recover_unsafely(None)
 if "hidden" in sys.argv:
     finish("erase", {"below": 1})
     need(g.query("van", "--skip-lost") == (["private-too"], 0), "the second report is not back")
+if "stepped" in sys.argv:
+    g.dial("clock", -3600, *g.servers)
+
+    def has_stepped(server):
+        status, answer = call(g, server, "admin", "GET", "/v1/status")
+        return status == 200 and 0 < (answer["date"] or 0) < (time.time() - 1800) * 1000
+
+    wait_for("the step", lambda: all(map(has_stepped, g.servers)), 120)
 kept, codes = [], []
 if "late" in sys.argv:
     # The first of these takes the number of a report that only the lost servers had, and that the erasure covers.
     need(g.report("van", kept := ["later", "last"], patience=90), "an ack")
+if "stepped" in sys.argv:
+    done = say(g, "--endings", found, "unsafe-recover", "--repeat-endings")
+    reports, _ = g.query("van", "--skip-lost")
+    is_named = is_refused(done, "`erase van`") and reports[-2:] == kept
+    verdict(reports != kept and not is_named, f"the erased van has {reports}")
 if "unlisted" not in sys.argv:
     codes = [say(g, "--endings", found, "unsafe-recover", "--repeat-endings").returncode for _ in range(2)]
 reports, code = g.query("van", "--skip-lost")

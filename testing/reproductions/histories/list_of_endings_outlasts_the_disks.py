@@ -7,6 +7,7 @@ It is then run from a folder that has no list (bug 3141).
 `restore`: the group is instead restored from copies that were made before the changes.
 `edited`: a line is copied for another van, which must lose nothing (bug 3140).
 `late`: the list turns up only after the recovery, and must be put in force then (bugs 3142 and 3146).
+The other van is then revoked before it is given its key, which must serve all the same (bug 3291).
 `confirmed`: the changes are made with no list, as through the API, and then confirmed (bug 3143)."""
 
 import fcntl
@@ -62,6 +63,8 @@ else:
     g.stop_the_survivors()
 need(g.report("van", ["private-too"], patience=60), "an ack")
 listed, unlisted = Path(g.dir, "endings.jsonl"), g.copy_folder("unlisted")
+if "late" in sys.argv:
+    g.must("revoke", "refitted")
 for change in ("revoke", "van"), ("erase", "van", "--yes"), ("enroll", "refitted", "--replace"):
     g.must(*(["--endings", os.devnull] if "confirmed" in sys.argv else []), *change)
 if "confirmed" in sys.argv and any(say(g, "confirm", it).returncode for it in ("van", "refitted")):

@@ -4,6 +4,8 @@ import http.client
 import json
 import ssl
 
+NO_WAIT = {"Prefer": "wait=0"}
+
 
 def connect(group, server, folder, timeout=10):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

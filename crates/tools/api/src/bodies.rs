@@ -7,7 +7,7 @@ use directory::{
     Archive, Autosplit, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy,
     ReplicaState, Retention, ServerId, Signed, Site, Statements, UnsafeRecoveries,
 };
-use keys::{Schedule, SeriesSecret, WallTime};
+use keys::{GroupTime, Schedule, SeriesSecret, WallTime};
 use serde::{Deserialize, Serialize};
 use types::{Refusal, Start};
 use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
@@ -30,6 +30,8 @@ pub struct ReportsQuery {
     pub until_ms: Option<WallTime>,
     /// Give only the reports that were made between those dates, whenever they were received. See [`Page::next`].
     pub made: Option<bool>,
+    /// Leave out the reports that were saved after this group time. Unlike a date, that never falls along a session.
+    pub saved_by: Option<GroupTime>,
 }
 
 impl ReportsQuery {

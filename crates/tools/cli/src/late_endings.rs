@@ -1,7 +1,7 @@
 //! Puts in force the listed endings that no shard takes: those from before an earlier unsafe recovery, whose numbers have
 //! been given out again, and those of a shard that is given up. See journal/bug-3146-a-late-list-is-not-applied.md.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use api::{Client, Ending, Erased, KeyRecord, Refusal, ReportsQuery, WallTime};
@@ -19,7 +19,10 @@ use crate::{
 pub fn repeat(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Result<()> {
     let layout = group.ask(Client::directory)?.layout;
     let (mut changes, mut steps) = (Unconfirmed::default(), BTreeSet::new());
-    for listed in endings {
+    // The latest key first, or to revoke the one that it replaced would keep it out.
+    let mut in_order = Vec::from_iter(endings);
+    in_order.sort_by_key(|it| Reverse(it.key.key_serial));
+    for listed in in_order {
         let (key, session) = (&listed.key, listed.key.session);
         let Some(shard) = layout.shard_of(session) else {
             continue;
@@ -48,6 +51,11 @@ pub fn repeat(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Re
         } else if is_served && key.revoked && has(key) {
             changes.revoke(group, session)?;
             println!("revoked {name} again");
+        } else if now.key.revoked && !key.revoked && now.key.key_serial < key.key_serial {
+            eprintln!(
+                "note: {name} stays revoked, since that may have come after its listed key; `enroll {name} --replace` \
+                 gives it another"
+            );
         }
         let asked_at = |it: &Ending| it.erased.map(|it| it.erasure.first_asked_at());
         let may_lack = asked_at(&now) < asked_at(listed)
@@ -85,7 +93,7 @@ fn erase(
     let meant = summary.erased..summary.reports.min(erasure.below.max(erasure.asked.below));
     let below = match is_given_up || meant.is_empty() {
         true => meant.end,
-        false => count_before_the_loss(group, session, meant, date)?,
+        false => count_before_the_loss(group, session, meant, (date, erasure.first_asked_at()))?,
     };
     let has_a_date = erasure.mail_before > Erasure::NO_MAIL_ANEW;
     let erase = api::Erase {
@@ -102,11 +110,13 @@ fn erase(
 }
 
 /// The first of `seqs` that was saved after the lost span which has `date`, or their end.
+///
+/// Dates mislead if the clocks have stepped, and group times if they were slow at a cold start. So both must agree.
 fn count_before_the_loss(
     group: &mut Group,
     session: SessionId,
     mut seqs: std::ops::Range<u64>,
-    date: WallTime,
+    (date, asked_at): (WallTime, GroupTime),
 ) -> anyhow::Result<u64> {
     let of_that_date = ReportsQuery {
         since_ms: Some(date),
@@ -120,18 +130,20 @@ fn count_before_the_loss(
     let lost = lost.context("its date is in no lost span, so the clocks may have been wrong")?;
     while !seqs.is_empty() {
         let middle = seqs.start.midpoint(seqs.end);
-        let query = ReportsQuery {
-            from: Some(middle),
-            limit: Some(1),
-            ..ReportsQuery::default()
+        let mut date_if = |saved_by| {
+            let query = ReportsQuery {
+                from: Some(middle),
+                limit: Some(1),
+                saved_by,
+                ..ReportsQuery::default()
+            };
+            let page = group.ask(|server| server.page(session, query));
+            page.map(|it| it.reports.first().map(|it| it.received))
         };
-        let page = group.ask(|server| server.page(session, query))?;
-        match page.reports.first().map(|it| it.received) {
+        match date_if(Some(asked_at))? {
             Some(received) if received <= lost.from => seqs.start = middle + 1,
-            Some(received) if received < lost.until => {
-                bail!("a report is dated within the lost span, so the clocks have been wrong")
-            }
-            _ => seqs.end = middle,
+            None if date_if(None)?.is_none_or(|it| it >= lost.until) => seqs.end = middle,
+            _ => bail!("a report's date does not fit the lost span, so the clocks have been wrong"),
         }
     }
     Ok(seqs.start)

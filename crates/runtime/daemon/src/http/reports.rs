@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use api::{
-    Cursor, Page, ReportsQuery, Start, WallTime,
+    Cursor, GroupTime, Page, ReportsQuery, Start, WallTime,
     feed::{
         self, BINARY_PAGE, BINARY_PAGE_V2, CursorText, Cursors, CursorsQuery, FeedQuery,
         JsonFeedPage,
@@ -83,6 +83,7 @@ pub async fn of_session(
         until,
         run,
         made,
+        saved_by: query.saved_by.unwrap_or(GroupTime(u64::MAX)),
         left,
     };
     // Read before the status is sent, so that a shard that is down is a 503 and not a broken stream.
@@ -136,6 +137,7 @@ struct Pages {
     run: Option<DatedRun>,
     /// Only the reports that were made between these dates are wanted.
     made: Option<Range<WallTime>>,
+    saved_by: GroupTime,
     /// How many more reports the caller's limit allows.
     left: u64,
 }
@@ -165,6 +167,8 @@ impl Pages {
         if let Some(run) = &mut self.run {
             run.trim(&mut page, &self.caller).await?;
         }
+        let beyond = page.reports.iter().find(|it| it.position > self.saved_by);
+        page.end = beyond.map_or(page.end, |it| it.seq.min(page.end));
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
         page.reports.retain(|report| report.seq < self.until);

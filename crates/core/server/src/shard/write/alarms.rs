@@ -1,13 +1,17 @@
 //! How a leader raises and clears [alarms](crate::shard::state::alarms).
 
 use types::Alarm;
-use wire::{Position, SessionId};
+use wire::{Position, SessionId, ShortSeq};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
     messages::{Packet, Reply},
     shard::state::{Command, State, session::Session},
 };
+
+/// A vehicle is further behind than this only if it rebooted while it sent a backlog. See
+/// journal/bug-3290-a-late-list-erased-later-reports.md.
+const MOST_BEHIND: u64 = 4096;
 
 /// Firmware of 0.1.0 sends no position. But if a welcome differs from its own, it opens the ticket with an empty packet, which
 /// has the number of its first unacknowledged report. That counts only as its first word after a possible loss.
@@ -18,14 +22,19 @@ pub(super) fn implied_by(
 ) -> Option<Position> {
     // A vehicle that has no position sends 0, and a receiver gives that for a preface.
     let says_one = opening.reports.0.is_empty() && opening.first.0 != 0;
-    let next = (opening.first.nearest(session.position.next))
-        .filter(|it| says_one && *it > session.position.next)?;
+    let next = count_beyond(session.position.next, opening.first).filter(|_| says_one)?;
     let may_have_lost = state.unconfirmed_for(opening.session, session).is_some()
         || Some(session.heard_from()) < state.last_loss();
     may_have_lost.then(|| Position {
         next,
         ..Position::default()
     })
+}
+
+/// The count that ends in `low` bits, unless that may be one that has yet to catch up with `saved`.
+fn count_beyond(saved: u64, low: ShortSeq) -> Option<u64> {
+    let least = saved.saturating_sub(MOST_BEHIND);
+    Some(least + u64::from(low.0.wrapping_sub(least as u16))).filter(|it| *it > saved)
 }
 
 impl Leader {
@@ -64,5 +73,24 @@ impl Leader {
             self.back_up_soon();
             Reply::Done
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 3292.
+    #[test]
+    fn old_firmware_is_ahead_unless_it_is_just_behind() {
+        let count = |saved, own: u64| count_beyond(saved, ShortSeq(own as u16));
+        for saved in [1, 5000, 200_000] {
+            for lost in [1, 32_768, 61_439] {
+                assert_eq!(count(saved, saved + lost), Some(saved + lost));
+            }
+            for behind in [0, 1, saved.min(MOST_BEHIND)] {
+                assert_eq!(count(saved, saved - behind), None);
+            }
+        }
     }
 }
