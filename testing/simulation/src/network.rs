@@ -38,6 +38,8 @@ pub(crate) struct Network {
     /// Added to every frame that enters or leaves the site.
     pub site_delays: BTreeMap<SiteId, Duration>,
     pub site_uplinks: BTreeMap<SiteId, Uplink>,
+    /// From one server to another. A frame may queue there for any time, as it does behind a connection's window.
+    pub connections: BTreeMap<(ServerId, ServerId), Uplink>,
     /// Frames to this server are lost if they have any of these secrets, and so the directory that goes with it.
     pub withheld: Option<(ServerId, Vec<[u8; 32]>)>,
     pub forger: Option<Box<Forger>>,
@@ -211,6 +213,9 @@ impl World {
             return;
         };
         let delay = self.delay_between(self.machines[&from].site, destination.site);
+        let connection = self.network.connections.get_mut(&(from, to));
+        let queued =
+            queued + connection.map_or(Duration::ZERO, |it| it.send_copy(frame.len(), now));
         let late = late + queued + destination.inbound_delay;
         let is_far = (destination.site.0 == 1) != (self.machines[&from].site.0 == 1);
         let delay = delay + self.shape.far_site_delay * u32::from(is_far);

@@ -55,6 +55,7 @@ mod stolen_time;
 mod stops;
 mod stories;
 mod storms;
+mod surges;
 mod theft;
 mod unsafe_recovery;
 mod upgrades;

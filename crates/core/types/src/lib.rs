@@ -53,7 +53,7 @@ pub use retry_budget::RetryBudget;
 pub use shard_request::{ShardAnswer, ShardRequest};
 pub use status::{
     ArchiveProgress, ErasureStatus, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
-    OutstandingErasure, Rollback, ServerStatus, ShardStage, Slowness, TurnedAway,
+    OutstandingErasure, Resource, Rollback, ServerStatus, ShardStage, Slowness, TurnedAway,
 };
 pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, Departure, DiskStatus, ProbeStep, Probed,

@@ -55,6 +55,20 @@ pub enum Slowness {
     Cpu,
 }
 
+/// What a server has too little of for its load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    /// Its loop waits for a core, which its other threads, another process or its host has.
+    Cores,
+    /// Its loop, which is one thread, runs nearly all the time.
+    Loop,
+    /// Its shards take reports more slowly than they come, for want of links, disks or a leader's CPU.
+    Replication,
+    /// It drops hellos, since its threads for them are full.
+    Handshakes,
+}
+
 impl From<Slowness> for Health {
     fn from(cause: Slowness) -> Self {
         match cause {
@@ -139,6 +153,9 @@ pub struct ServerStatus {
     pub shedding_ms: u64,
     /// For how long it has had to tell some of its callers that there are too many queries.
     pub shedding_queries_ms: u64,
+    /// `None` while it has enough of everything.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub limited_by: Option<Resource>,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
     /// Reports are dated by what most of these agree on.

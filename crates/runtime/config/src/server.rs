@@ -81,7 +81,9 @@ pub struct Tuning {
     /// The least time between two turns that input starts. Reports are batched by the server itself, so
     /// this only limits wake-ups, and a report may wait this long at every hop.
     pub turn_ms: u64,
-    pub handshake_threads: usize,
+    /// Left out, there is one for each core, from 2 to 8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub handshake_threads: Option<usize>,
     /// The most that this server copies to rebuild replicas.
     pub repair_mib_per_s: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
@@ -105,7 +107,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             turn_ms: 2,
-            handshake_threads: 2,
+            handshake_threads: None,
             repair_mib_per_s: 64,
             replace_after_s: 300,
             stop_within_s: None,
@@ -207,7 +209,7 @@ impl Config {
                 "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats",
             ),
             (
-                (1..=64).contains(&handshake_threads),
+                handshake_threads.is_none_or(|it| (1..=64).contains(&it)),
                 "set tuning.handshake_threads between 1 and 64",
             ),
             (

@@ -2,19 +2,20 @@
 
 use std::{
     io,
+    num::NonZero,
+    ops::RangeInclusive,
     sync::{Arc, Mutex, mpsc},
     thread::{self, JoinHandle},
 };
 
-use rustix::{process, thread::gettid};
 use server::Handshake;
 
 use crate::inbox::{self, Input};
 
 /// Few enough to spread over the threads and come back within a few turns.
 const BATCH: usize = 16;
-/// A third of the loop's weight: reports win a fight for the CPU, yet handshakes never starve.
-const NICER_BY: i32 = 5;
+/// They give way to the loop, so each core can have one. Eight make some 45,000 handshakes a second.
+const THREADS: RangeInclusive<usize> = 2..=8;
 
 /// The server bounds how many handshakes are out, and so the queue.
 pub struct Workers {
@@ -24,7 +25,9 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(count: usize, inbox: &inbox::Sender) -> io::Result<Self> {
+    pub fn start(count: Option<usize>, inbox: &inbox::Sender) -> io::Result<Self> {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let count = count.unwrap_or(cores.clamp(*THREADS.start(), *THREADS.end()));
         let (batches, queue) = mpsc::channel();
         let queue = Arc::new(Mutex::new(queue));
         let threads = (0..count).map(|_| {
@@ -52,12 +55,8 @@ impl Workers {
 }
 
 fn work(queue: &Mutex<mpsc::Receiver<Vec<Handshake>>>, inbox: &inbox::Sender) {
-    // On Linux each thread has its own priority. Failing to lower it costs only latency.
-    let me = Some(gettid());
-    process::getpriority_process(me)
-        .and_then(|nice| process::setpriority_process(me, nice + NICER_BY))
-        .ok();
-
+    // Reports win a fight for the CPU, yet handshakes never starve.
+    host::thread::lower_priority();
     let next = || queue.lock().ok()?.recv().ok();
     while let Some(batch) = next() {
         inbox.send(Input::Handshakes(

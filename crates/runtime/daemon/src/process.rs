@@ -55,13 +55,14 @@ pub struct Process {
     pub inbox: Inbox,
     started_wall: Duration,
     holder: Holder,
-    api: http::Api,
+    pub api: http::Api,
 }
 
 impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
         let Config { id, listen, .. } = config;
         allow_many_files();
+        host::thread::wake_promptly();
         if let limit @ ..MIN_OPEN_FILES = descriptors::limit() {
             return Err(Error::FewOpenFiles(limit));
         }

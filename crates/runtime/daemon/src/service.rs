@@ -185,6 +185,7 @@ impl<'p> Service<'p> {
         if takes_readings {
             self.cpu_read_at = now;
             self.server.on_cpu_time(now, self.process.pacer.cpu_time());
+            self.process.api.pace_dials(self.server.needs_the_cpu());
             (self.server).on_bytes_copied(self.storage.copy_source().bytes_copied());
             (self.server).on_copies(self.storage.copy_source().take_uncounted());
         }

@@ -97,6 +97,28 @@ pub fn lower_priority() {
     if simulated().is_none() {
         // On Linux, niceness belongs to the thread. A failure costs only the preference.
         rustix::process::nice(5).ok();
+        ask_for_slices(Duration::ZERO);
+    }
+}
+
+/// Lets the calling thread, and those that it starts, take a core sooner from one of [lower priority](lower_priority).
+/// Their share stays the same. Linux heeds this from 6.12 on.
+pub fn wake_promptly() {
+    ask_for_slices(Duration::from_micros(500));
+}
+
+/// Zero asks for the usual length. A failure costs only the preference.
+#[expect(unsafe_code, reason = "rustix has no sched_setattr")]
+fn ask_for_slices(length: Duration) {
+    // SAFETY: it holds only integers.
+    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
+    let size = size_of_val(&attributes);
+    // SAFETY: the kernel writes at most `size` bytes, which `attributes` has.
+    let read = unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) };
+    if read == 0 && attributes.sched_policy == libc::SCHED_OTHER as u32 {
+        attributes.sched_runtime = length.as_nanos() as u64;
+        // SAFETY: the kernel reads only as many bytes as it has said there that it wrote.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
 }
 

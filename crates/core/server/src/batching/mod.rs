@@ -82,13 +82,15 @@ const IDLE: Rates = rates(60, 60, 60, false);
 const PROMPT: Rates = rates(90, 90, 90, false);
 /// In reports a second. Below it nearly every report would have an entry to itself, and nine times the syncs.
 const PROMPT_FROM: u64 = 100;
+/// Likewise. From here on, reports cost more than wake-ups do.
+const LOADED: u64 = 2_000;
 /// Otherwise, by load in reports a second. These are the longest intervals that keep a far report's wait under 250 ms.
 const SPARING_BY_LOAD: [(u64, Rates); 3] = [
     // At so low a load, a longer wait does not enlarge forwarded batches. It does put more reports in
     // each Raft entry, which saves syncs.
     (1, rates(30, 30, 10, true)),
     (PROMPT_FROM, rates(15, 30, 30, true)),
-    (2_000, rates(30, 30, 30, false)),
+    (LOADED, rates(30, 30, 30, false)),
 ];
 
 /// What input is to do to a server that is between two turns.
@@ -252,6 +254,10 @@ impl BatchTimer {
         } else {
             Rest::Until(now + SLOW_TURN)
         }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.load >= LOADED
     }
 
     pub fn takes_datagrams_at(&self, now: Duration) -> Duration {

@@ -105,6 +105,10 @@ impl Ingress {
         self.receiver.has_refused_for(now)
     }
 
+    pub fn is_dropping_hellos(&self, now: Duration) -> bool {
+        self.receiver.is_dropping_hellos(now)
+    }
+
     pub fn on_nonces(&mut self, request: u64, range: NonceRange) {
         let left = self.receiver.nonces_left();
         if self.nonces.takes_grant(request, left) {

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use types::Resource;
+
 /// One reading covers at least this, and counts for no more, so that a pause of the process is not a shortage.
 const WINDOW: Duration = Duration::from_millis(100);
 /// Each reading's weight. A loop that never sleeps is short within a second, and a flush alone does not make it so.
@@ -67,6 +69,14 @@ impl CpuPressure {
 
     pub fn is_short(&self) -> bool {
         self.is_short
+    }
+
+    pub fn shortage(&self) -> Option<Resource> {
+        self.is_short
+            .then_some(match self.smoothed.waiting > SPARE_BELOW.waiting {
+                true => Resource::Cores,
+                false => Resource::Loop,
+            })
     }
 }
 

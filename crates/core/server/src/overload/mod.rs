@@ -12,6 +12,7 @@ mod queue;
 mod refusals;
 mod shedder;
 mod waitlist;
+mod window;
 
 pub(crate) use class::{Class, MAX_FRESH_BYTES};
 pub(crate) use cpu::CpuPressure;
@@ -23,6 +24,7 @@ pub(crate) use refusals::Refusals;
 pub(crate) use shedder::Shedder;
 pub use types::RetryBudget;
 pub(crate) use waitlist::Waitlist;
+pub(crate) use window::Window;
 
 /// What a report that a query handles counts for besides its payload, which may be a single byte.
 pub(crate) const BYTES_A_REPORT: usize = 64;

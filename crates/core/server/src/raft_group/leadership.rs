@@ -175,8 +175,9 @@ impl RaftGroup {
         {
             return false;
         }
-        let mut voters = self.replica.status(cx.now).voters;
-        voters.retain(|&it| it != cx.me && slow.has_room(it));
+        // The nearest, since all that this server receives for the shard must then cross that link.
+        let mut voters = slow.successors_among(&self.replica.status(cx.now).voters);
+        voters.retain(|&it| slow.has_room(it));
         self.transfer_to_any(voters)
     }
 

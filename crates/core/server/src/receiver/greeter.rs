@@ -1,6 +1,10 @@
 //! Keeps handshakes off the report path, and within bounds whoever sends them.
 
-use std::{collections::BTreeSet, net::SocketAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use keys::{PassKey, Refusal, Responder};
 use rand::CryptoRng;
@@ -9,8 +13,12 @@ use wire::{Greeted, Hello, Secret, Tag, Unwelcome};
 use super::{
     Now,
     admission::{Admission, Place},
+    pending::Pending,
 };
 use crate::{Dropped, Replies, ReturnPath};
+
+/// By then a vehicle whose hello was dropped has sent it again.
+const FULL_FOR: Duration = Duration::from_secs(2);
 
 /// The curve arithmetic of one handshake, for another thread to do.
 pub struct Handshake {
@@ -48,9 +56,22 @@ pub(super) struct Greeter {
     /// The hellos being worked on. A vehicle repeats its hello when the queue is long, and working on
     /// each copy would make the queue longer still. An attacker's copy comes from another address.
     working_on: BTreeSet<(SocketAddr, Tag)>,
+    /// Likewise those that have gone on to their shards, with their ids. A vehicle also repeats when commits are slow.
+    forwarded: BTreeMap<(SocketAddr, Tag), u64>,
+    /// Until then it counts as dropping hellos for want of places.
+    pub full_until: Duration,
 }
 
 impl Greeter {
+    /// The id of the same hello from the same sender, if that may still be awaiting its verdict.
+    pub fn original_of(&self, hello: &Hello, path: &ReturnPath) -> Option<u64> {
+        self.forwarded.get(&(path.vehicle, hello.tag())).copied()
+    }
+
+    pub fn forget_answered(&mut self, pending: &Pending) {
+        self.forwarded.retain(|_, id| pending.is_waiting(*id));
+    }
+
     pub fn on_hello(
         &mut self,
         now: Now,
@@ -81,6 +102,7 @@ impl Greeter {
         }
         let place = match admitted {
             Err(Dropped::Busy) => {
+                self.full_until = now.monotonic + FULL_FOR;
                 let class = pass_key.class_of(&hello).ok_or(Dropped::Busy)?;
                 self.admission.admit_by_pass(path.vehicle, class)?
             }
@@ -97,14 +119,19 @@ impl Greeter {
         })
     }
 
+    /// If it is a vehicle's, it is taken to be forwarded under this `id`.
     pub fn on_worked(
         &mut self,
         worked: WorkedHandshake,
+        id: u64,
     ) -> Result<(Box<Greeted>, ReturnPath), Dropped> {
         self.admission
             .release(worked.place, worked.greeted.is_err());
-        self.working_on.remove(&(worked.path.vehicle, worked.tag));
-        Ok((worked.greeted.map_err(reason)?, worked.path))
+        let name = (worked.path.vehicle, worked.tag);
+        self.working_on.remove(&name);
+        let greeted = worked.greeted.map_err(reason)?;
+        self.forwarded.insert(name, id);
+        Ok((greeted, worked.path))
     }
 }
 
@@ -119,8 +146,6 @@ fn reason(refusal: Refusal) -> Dropped {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use keys::GroupSecret;
     use wire::{Credentials, Datagram, Initiator, Pass, RootKey, SessionId};
 

@@ -6,12 +6,13 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
+use wire::SessionId;
 
 use super::pending::{GIVE_UP_AFTER, Pending};
 use crate::{
     encoding,
     messages::Forwarded,
-    overload::{Class, Gate, Terms},
+    overload::{Class, Gate, Terms, Window},
 };
 
 /// Outlasts a failover. Mere silence sends no older batch again, but leaves it to its vehicles' retries.
@@ -22,6 +23,10 @@ const HELD_AT_MOST: Duration = Duration::from_millis(250);
 pub(super) struct Lane {
     /// See [`gate_of`].
     pub gates: [Gate; 2],
+    /// For fresh packets.
+    pub window: Window,
+    /// How many packets were under way when that was last judged.
+    under_way: u32,
     next: Batch<Vec<u8>>,
     /// In order of number.
     unanswered: VecDeque<Sent>,
@@ -53,6 +58,8 @@ struct Sent {
     batch: Batch<Bytes>,
     first_at: Duration,
     last_at: Duration,
+    /// How many packets were under way before it.
+    ahead: u32,
     fate: Fate,
 }
 
@@ -71,6 +78,8 @@ impl Lane {
     pub fn starting_at(number: u64, now: Duration) -> Self {
         Self {
             gates: [Terms::CATCHING_UP, Terms::BACKLOG].map(Gate::new),
+            window: Window::default(),
+            under_way: 0,
             next: Batch {
                 number,
                 ..Batch::default()
@@ -111,6 +120,10 @@ impl Lane {
         Some(self.next.number)
     }
 
+    pub fn admit_fresh(&mut self, session: SessionId, now: Duration) -> Result<(), Duration> {
+        (self.window).admit(session, self.under_way + self.next.waiting, now)
+    }
+
     /// Moves into the next batch all that the gates now let through.
     pub fn open_gates(&mut self, pending: &mut Pending, now: Duration) {
         let Self { gates, next, .. } = self;
@@ -138,6 +151,8 @@ impl Lane {
         self.next.bytes.clear();
         self.next.bytes.shrink_to(4 * bytes.len());
         let kept = has_memory.then(|| bytes.clone());
+        let ahead = self.under_way;
+        self.under_way += self.next.waiting;
         self.unanswered.push_back(Sent {
             batch: Batch {
                 number: self.next.number,
@@ -147,6 +162,7 @@ impl Lane {
             },
             first_at: now,
             last_at: now,
+            ahead,
             fate: Fate::Unknown,
         });
         (self.next.number, self.last_sent_at) = (self.next.number + 1, now);
@@ -185,6 +201,9 @@ impl Lane {
         let sent = &mut self.unanswered[at];
         let first_at = sent.first_at;
         refund(&mut self.gates, sent);
+        if sent.fate == Fate::Unknown {
+            (self.window).on_answer(now - sent.last_at, sent.ahead, now);
+        }
         if mem::replace(&mut sent.fate, Fate::Judged) == Fate::Unknown
             && let Some(lag) = lag
         {
@@ -232,7 +251,7 @@ impl Lane {
         self.unanswered.iter_mut().map(keep).sum()
     }
 
-    /// Forgets the batches that are over, and gives what is still waiting of those that were lost.
+    /// Forgets the batches that are over, judges the window by the rest, and gives what is still waiting of those that were lost.
     pub fn settle(&mut self, pending: &Pending, now: Duration, mut resend: impl FnMut(Bytes)) {
         self.unanswered.retain_mut(|sent| {
             if sent.fate == Fate::Lost {
@@ -251,6 +270,10 @@ impl Lane {
             }
             !is_over
         });
+        let mut under_way = (self.unanswered.iter()).filter(|it| it.fate != Fate::Judged);
+        self.under_way = under_way.clone().map(|it| it.batch.waiting).sum();
+        let oldest = under_way.next().map_or(now, |it| it.first_at);
+        self.window.judge(self.under_way, oldest, now);
     }
 
     /// The batches that are unanswered and can be sent again, oldest first, with when each first was.
@@ -289,10 +312,10 @@ pub(super) fn waiting_in<'a>(
 
 #[cfg(test)]
 mod tests {
-    use wire::{Making, Secret, SessionId, ShardId, ShortSeq, Tag};
+    use wire::{Making, Secret, ShardId, ShortSeq, Tag};
 
     use super::{
-        super::pending::{About, Place, Rank, Slot, ToAnswer},
+        super::pending::{About, Passage, Place, Rank, Slot, ToAnswer},
         *,
     };
     use crate::{ReturnPath, messages::Packet, shard::state::Run};
@@ -350,6 +373,7 @@ mod tests {
                     class: packet.class,
                     streak: 0,
                     left_out: 0,
+                    passage: Passage::Whole,
                     ends_a_flight: false,
                 },
                 verdict: None,

@@ -76,6 +76,16 @@ impl Lanes {
         self.of(shard, now).gates[gate].admit(session, streak, has_memory, gives_way, now)
     }
 
+    /// See [`Window::admit`](crate::overload::Window::admit).
+    pub fn admit_fresh(
+        &mut self,
+        shard: ShardId,
+        session: SessionId,
+        now: Duration,
+    ) -> Result<(), Duration> {
+        self.of(shard, now).admit_fresh(session, now)
+    }
+
     /// The loop has refused a fresh packet. The time that this saves goes to packets that have more reports for it.
     pub fn on_shed(&mut self, shard: ShardId) {
         if let Some((lane, gate)) = self.get_mut(shard).zip(gate_of(Class::CatchingUp)) {
@@ -193,9 +203,12 @@ impl Lanes {
         lanes.filter(move |(_, lane)| lane.kept().next().is_some_and(|(_, at)| at < time))
     }
 
-    /// The longest that any gate has been sending vehicles away.
+    /// The longest that any gate or window has been sending vehicles away.
     pub fn have_refused_for(&self, now: Duration) -> Duration {
-        let gates = self.by_shard.values().flat_map(|lane| &lane.gates);
-        (gates.map(|gate| gate.waitlist.has_stood_for(now)).max()).unwrap_or_default()
+        let waitlists = self.by_shard.values().flat_map(|lane| {
+            let of_gates = lane.gates.iter().map(|gate| &gate.waitlist);
+            of_gates.chain([&lane.window.waitlist])
+        });
+        (waitlists.map(|it| it.has_stood_for(now)).max()).unwrap_or_default()
     }
 }

@@ -17,9 +17,10 @@ use crate::{
 pub(super) const SHARE_FOR: Duration = Duration::from_millis(500);
 /// A vehicle believes no ack that is later.
 pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
-/// About 50 MB, and a second of all that a server can take. When it is full the oldest is forgotten.
-const CAPACITY: usize = 200_000;
-/// So a chain has one or two sessions when that is full, and the table of them stays in the cache.
+/// About 125 MB, and two seconds of all that a server can take, which is longer than a [window](crate::overload::Window)
+/// lets a queue grow. When it is full the oldest is forgotten, and its verdict is wasted.
+const CAPACITY: usize = 500_000;
+/// So a chain has a few sessions when that is full, and the table of them stays in the cache.
 const CHAIN_BITS: u32 = 17;
 /// More than a vehicle has in flight. It bounds what one packet can cost.
 const MAX_LOOKED_AT: usize = 128;
@@ -49,10 +50,21 @@ pub(super) struct Rank {
     pub streak: u8,
     /// How many of its first reports were not forwarded, since an earlier packet had them on their way.
     pub left_out: u8,
+    pub passage: Passage,
     /// The next packet of its session was refused, so those beyond that would only meet a gap.
     pub ends_a_flight: bool,
     /// How long it took, once its vehicle has been told that it is saved.
     pub acked_after_ms: Option<u16>,
+}
+
+/// How a packet is forwarded. See [`waste`](super::waste).
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub(super) enum Passage {
+    Whole,
+    /// Whole, though its session has wasted too much, since it has the report that is needed next.
+    Awaited,
+    /// Without its reports.
+    Emptied,
 }
 
 /// One of [`Pending::packets_of`].

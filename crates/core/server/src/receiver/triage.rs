@@ -8,7 +8,7 @@ use super::{
     lane::gate_of,
     lanes::Lanes,
     opener::OpenedPacket,
-    pending::{Earlier, Pending, Rank},
+    pending::{Earlier, Passage, Pending, Rank},
 };
 use crate::{
     ReturnPath,
@@ -99,18 +99,18 @@ pub(super) fn triage(
         {
             lanes.on_shed(shard);
             Err(wait)
+        } else if let Some(gate) = gate_of(class) {
+            // A turn can outlast the pause that verdicts began, and what it lets through makes the next as long.
+            if class == Class::Backlog
+                && shedder.is_behind()
+                && let Some(lane) = lanes.get_mut(shard)
+            {
+                lane.gates[gate].pause(true, now);
+            }
+            let gives_way = class == Class::Backlog && shedder.is_far_behind();
+            lanes.admit((shard, gate), packet.session, streak, gives_way, now)
         } else {
-            gate_of(class).map_or(Ok(()), |gate| {
-                // A turn can outlast the pause that verdicts began, and what it lets through makes the next as long.
-                if class == Class::Backlog
-                    && shedder.is_behind()
-                    && let Some(lane) = lanes.get_mut(shard)
-                {
-                    lane.gates[gate].pause(true, now);
-                }
-                let gives_way = class == Class::Backlog && shedder.is_far_behind();
-                lanes.admit((shard, gate), packet.session, streak, gives_way, now)
-            })
+            lanes.admit_fresh(shard, packet.session, now)
         };
     if let Err(wait) = admitted {
         if let Some(id) = last.map(|it| it.id) {
@@ -131,6 +131,7 @@ pub(super) fn triage(
         class,
         streak: streak.unwrap_or(0),
         left_out,
+        passage: Passage::Whole,
         ends_a_flight: false,
         acked_after_ms: None,
     })

@@ -236,6 +236,11 @@ impl Server {
         self.slow.checks.on_cpu_time(cpu, now);
     }
 
+    /// Whether it is short of CPU and has many reports to spend that on, so that work outside the loop should give way.
+    pub fn needs_the_cpu(&self) -> bool {
+        self.load.cpu.is_short() && self.batch_timer.is_loaded()
+    }
+
     /// Takes a fresh reading of all the bytes of history that this server has copied to or from peers, or uploaded.
     pub fn on_bytes_copied(&mut self, bytes: u64) {
         self.slow.checks.copied_bytes = bytes;

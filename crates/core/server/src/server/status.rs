@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use directory::{Directory, GroupVersion, LogId};
 use keys::{GroupTime, WallTime};
+use types::Resource;
 
 use super::Server;
 use crate::{Counters, Health, LogStatus, ServerStatus, Slowness};
@@ -119,6 +120,7 @@ impl Server {
                 .has_shed_for()
                 .max(self.load.refusals.have_lasted(self.cx.now))
                 .as_millis() as u64,
+            limited_by: self.limited_by(),
             saved_series: self.saved_series,
             saved_group_version: self.saved_group_version,
             fetching: fetching.collect(),
@@ -130,6 +132,14 @@ impl Server {
             }),
             loads: self.shards().filter_map(|it| it.load(&self.cx)).collect(),
         }
+    }
+
+    /// The first that is short, since that may be the cause of the others.
+    fn limited_by(&self) -> Option<Resource> {
+        let (now, refused) = (self.cx.now, self.ingress.has_refused_for(self.cx.now));
+        (self.load.cpu.shortage())
+            .or((!refused.is_zero()).then_some(Resource::Replication))
+            .or((self.ingress.is_dropping_hellos(now)).then_some(Resource::Handshakes))
     }
 
     /// The longest that any one of its gates has been refusing vehicles.

@@ -36,6 +36,7 @@ use tracing::debug;
 use super::{
     access::{Access, LatestAccess},
     caller::Caller,
+    dials::Dials,
     failure::Failure,
     pipeline,
     shares::Shares,
@@ -68,6 +69,7 @@ pub struct Gate {
     tls: TlsAcceptor,
     revoked: Revoked,
     access: LatestAccess,
+    dials: Arc<Dials>,
     shares: Shares,
     turned_away: Arc<Semaphore>,
     router: TowerToHyperService<Router>,
@@ -81,6 +83,7 @@ impl Gate {
     pub fn new(
         credentials: &Credentials,
         access: LatestAccess,
+        dials: Arc<Dials>,
         inbox: inbox::Sender,
         threads: [runtime::Handle; 2],
     ) -> Arc<Self> {
@@ -89,6 +92,7 @@ impl Gate {
             tls: Arc::new(credentials.accepting()).into(),
             revoked: credentials.revoked().clone(),
             access,
+            dials,
             shares: Shares::new(credentials.holder().clone()),
             turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
             router: TowerToHyperService::new(pipeline::router()),
@@ -126,6 +130,8 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
 }
 
 async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
+    let from = socket.peer_addr().ok()?.ip();
+    gate.dials.wait_for_turn(from).await;
     socket.set_nodelay(true).ok()?;
     let options = SockRef::from(&socket);
     options.set_tcp_user_timeout(Some(STALL_TIMEOUT)).ok();

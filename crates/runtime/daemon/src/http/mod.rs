@@ -10,6 +10,7 @@ mod commands;
 mod confirmation;
 mod connections;
 mod dated_run;
+mod dials;
 mod endings;
 mod failure;
 mod gateways;
@@ -55,6 +56,7 @@ use crate::{inbox, signals};
 /// Stops serving when dropped.
 pub struct Api {
     access: watch::Sender<Option<Arc<Access>>>,
+    dials: Arc<dials::Dials>,
     _threads: [Thread; 3],
 }
 
@@ -85,9 +87,11 @@ impl Api {
         signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;
         let (access, latest) = watch::channel(None);
+        let dials = Arc::<dials::Dials>::default();
         let gate = connections::Gate::new(
             credentials,
             latest,
+            dials.clone(),
             inbox,
             [data.runtime.clone(), admins.runtime.clone()],
         );
@@ -98,8 +102,14 @@ impl Api {
         drop(entered);
         Ok(Self {
             access,
+            dials,
             _threads: [data, admins, main],
         })
+    }
+
+    /// Whether new connections must give way to reports.
+    pub fn pace_dials(&self, are_paced: bool) {
+        self.dials.pace(are_paced);
     }
 
     /// Judges every connection and call by this from now on. The loop still has the last word on each call.

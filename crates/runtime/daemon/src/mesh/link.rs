@@ -90,9 +90,10 @@ impl Link {
     /// Whether it loses packets though it is paced. Call it at each sweep. An idle link costs no system call.
     pub fn is_lossy(&mut self, is_sending_bulk: bool, now: Duration) -> bool {
         let window = std::mem::take(&mut self.has_sent).then(|| Window::of(&self.socket));
-        let Some(Ok(window)) = window else {
+        let Some(Ok(mut window)) = window else {
             return false;
         };
+        window.is_overfull = !self.writable;
         let loss = self.losses.judge(window, is_sending_bulk, now);
         if loss == Loss::Begun {
             pacing::turn_on(&self.socket);

@@ -10,6 +10,8 @@ use super::window::Window;
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 /// A path is lossy while more than this many are remembered.
 const TOLERATED: u32 = 2;
+/// One loss in 10,000 holds a connection to 6 MB/s over 30 ms, and its window takes this long to grow back from each.
+const SLOWS_FOR: Duration = Duration::from_secs(10);
 /// Bulk that has filled a short buffer loses less than this share of a paced connection's packets.
 const LOST_TO_BULK: f32 = 0.015;
 /// The share is that of about so many.
@@ -33,6 +35,9 @@ pub struct Losses {
     forgotten_at: Duration,
     /// A full link's queue comes and goes, as its senders back off.
     full_until: Duration,
+    /// See [`SLOWS_FOR`].
+    slowed_until: Duration,
+    was_overfull: bool,
 }
 
 impl Losses {
@@ -44,6 +49,11 @@ impl Losses {
         let new = window.retransmissions.saturating_sub(self.retransmissions);
         self.retransmissions += new;
         let sent = (window.packets).wrapping_sub(mem::replace(&mut self.packets, window.packets));
+        if new > 0 {
+            self.slowed_until = now + SLOWS_FOR;
+        }
+        let stays_overfull =
+            mem::replace(&mut self.was_overfull, window.is_overfull) && window.is_overfull;
         if !self.has_begun && new + u32::from(now < self.forgotten_at) > 1 {
             self.has_begun = true;
             return Loss::Begun;
@@ -54,6 +64,10 @@ impl Losses {
         }
         if now < self.full_until {
             return Loss::Tolerable;
+        }
+        // However rare the losses, they are keeping fresh reports from a path that has room.
+        if stays_overfull && now < self.slowed_until && !is_sending_bulk {
+            return Loss::Steady;
         }
         // One burst is never enough.
         let forgotten_at = self.forgotten_at.max(now) + REMEMBERED_FOR * new.min(TOLERATED);
@@ -99,6 +113,23 @@ mod tests {
         let needless = |sweep| (2 * (sweep % 2), 30, false);
         assert_eq!(found_at(needless), None);
         assert_eq!([found_at(full), found_at(dead)], [None; 2]);
+    }
+
+    /// Bug 3035.
+    #[test]
+    fn one_loss_is_enough_if_frames_then_queue_for_a_path_that_has_room() {
+        let is_found = |(retransmissions, round_trip_ms, is_sending_bulk)| {
+            let mut losses = Losses::default();
+            let window = Window {
+                retransmissions,
+                is_overfull: true,
+                round_trip: Duration::from_millis(round_trip_ms),
+                ..Window::default()
+            };
+            (0..4).any(|it| losses.judge(window, is_sending_bulk, SWEEP_EVERY * it) == Loss::Steady)
+        };
+        let paths = [(1, 0, false), (0, 0, false), (1, 100, false), (1, 0, true)];
+        assert_eq!(paths.map(is_found), [true, false, false, false]);
     }
 
     #[test]

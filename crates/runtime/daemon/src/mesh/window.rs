@@ -15,6 +15,8 @@ pub struct Window {
     pub room: usize,
     /// All that it has sent has been acknowledged.
     pub is_idle: bool,
+    /// Its sender has more for it than its socket will take. The kernel does not say, so the link does.
+    pub is_overfull: bool,
     /// The packets that have carried bytes. It wraps.
     pub packets: u32,
     /// Since the connection began, less those that the peer has said were needless. A peer that is only late causes many.
@@ -39,6 +41,7 @@ impl Window {
         Ok(Self {
             room: packets as usize * info.tcpi_snd_mss as usize,
             is_idle: info.tcpi_unacked == 0,
+            is_overfull: false,
             packets: info.tcpi_data_segs_out,
             retransmissions: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
             has_timed_out: info.tcpi_retransmits > 0,

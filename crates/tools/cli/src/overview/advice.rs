@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use api::{Health, Rollback, Scrub};
+use api::{Health, Resource, Rollback, Scrub};
 use directory::{LogId, REPLICAS, ServerId};
 use health::{Reason, Role, Subject};
 use storage::{CopyProgress, ReplicaStatus};
@@ -135,11 +135,13 @@ impl Overview {
             Reason::Shedding => format!(
                 "Getting more packets than can be saved, and asking vehicles to wait, backlogs first: \
                  {servers}. Vehicles keep their reports. Unless there is a surge, add servers to that site, or widen \
-                 its links."
+                 its links.{}",
+                self.about_limits(reason)
             ),
             Reason::SheddingQueries => format!(
                 "Asked more queries than the group can spare the time for, and refusing the excess: {servers}. \
-                 Reports go first. Find the reader that asks so much, or add servers."
+                 Reports go first. Find the reader that asks so much, or add servers.{}",
+                self.about_limits(reason)
             ),
             Reason::RefusesQueries => {
                 format!(
@@ -223,6 +225,26 @@ impl Overview {
     pub(super) fn logs_with(&self, reason: Reason) -> Vec<LogId> {
         let subjects = self.subjects_with(reason);
         self.logs_where(|log| subjects.contains(&Subject::Log(log.id)))
+    }
+
+    /// A sentence for each resource that limits some of the servers which have this doubt.
+    fn about_limits(&self, reason: Reason) -> String {
+        let doubted = self.servers_with(reason);
+        let limits = [
+            (Resource::Cores, "Short of cores"),
+            (Resource::Loop, "Using all of the loop's one core"),
+            (Resource::Replication, "Waiting for links, disks or leaders"),
+            (Resource::Handshakes, "Short of threads for handshakes"),
+        ];
+        let sentence = |(resource, words)| {
+            let limited = self
+                .servers
+                .iter()
+                .filter(|it| it.limited_by == Some(resource));
+            let ids = Vec::from_iter(limited.map(|it| it.id).filter(|it| doubted.contains(it)));
+            (!ids.is_empty()).then(|| format!(" {words}: {}.", text::servers(&ids)))
+        };
+        limits.into_iter().filter_map(sentence).collect()
     }
 
     pub(super) fn servers_with(&self, reason: Reason) -> Vec<ServerId> {

@@ -104,6 +104,7 @@ struct Server {
     revoked: bool,
     /// Set even while it stays in the routes because too many are out.
     slow: Option<api::Slowness>,
+    limited_by: Option<api::Resource>,
     draining: bool,
     /// How far its wall clock is ahead of the dates that reports are given.
     clock_skew_ms: Option<i64>,
@@ -446,6 +447,7 @@ impl Server {
             complaint,
             revoked,
             slow: own.and_then(|server| server.slow),
+            limited_by: own.and_then(|server| server.limited_by),
             draining: member.draining,
             clock_skew_ms: status.clock_skew_ms(id),
             pid: pids.servers.get(&id).copied(),

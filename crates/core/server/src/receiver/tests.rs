@@ -1,0 +1,144 @@
+//! A receiver between one vehicle and a leader that is only a sequence number.
+
+use wire::{Position, Secret, SessionId, Tag};
+
+use super::{pending::ToAnswer, *};
+use crate::{Replies, test_group};
+
+const REPORTS: u8 = 255;
+const RADIO_BYTES: usize = 64;
+
+struct Rig {
+    receiver: Receiver,
+    packets_sent: u64,
+    forwarded_bytes: usize,
+    /// The leader's next sequence number, unless it refuses the vehicle.
+    next: Result<u64, Verdict>,
+}
+
+impl Rig {
+    fn new(next: Result<u64, Verdict>) -> Self {
+        let cx = test_group::context();
+        let config = Config {
+            me: cx.me,
+            directory: cx.directory().clone(),
+            redirects: cx.redirects.clone(),
+            secret: None,
+        };
+        let mut receiver = Receiver::new(config, Box::new(test_group::rng()));
+        receiver.use_nonces(NonceRange {
+            prefix: wire::Prefix(0),
+            grant: 0,
+        });
+        Self {
+            receiver,
+            packets_sent: 0,
+            forwarded_bytes: 0,
+            next,
+        }
+    }
+
+    /// A short packet that unpacks to a full one, a millisecond after the last. It is judged at once.
+    fn send(&mut self, first: u64) {
+        self.packets_sent += 1;
+        let now = Now {
+            monotonic: Duration::from_millis(self.packets_sent),
+            group: None,
+        };
+        let (mut runs, address) = (Vec::new(), ([127, 0, 0, 1], 1).into());
+        let report = (wire::Making::default(), &b"parked"[..]);
+        Run::append_made([report; REPORTS as usize].into_iter(), &mut runs);
+        let opened = OpenedPacket {
+            to_answer: ToAnswer {
+                session: SessionId(1),
+                generation: Default::default(),
+                first: ShortSeq(first as u16),
+                epoch: Default::default(),
+                ack_key: Secret::new([0; _]),
+                packet_number: 0,
+                tag: Tag((u128::from(self.packets_sent) * (1 << 64 | 1)).to_le_bytes()),
+                reports: REPORTS,
+                bytes: RADIO_BYTES as u16,
+                mail: None,
+                plain_bytes: runs.len() as u16,
+            },
+            came_at: now.monotonic,
+            age: Some(Default::default()),
+            supports: 0,
+            is_falling_behind: false,
+            acknowledged: None,
+            mail: None,
+            preface: Box::default(),
+            run: 0..runs.len(),
+        };
+        let path = ReturnPath {
+            vehicle: address,
+            to: address,
+            router: None,
+        };
+        let (mut replies, mut counters) = (Replies::default(), Counters::default());
+        let out = &mut Output::new(&mut replies, &mut counters);
+        (self.receiver)
+            .on_packet(now, path, opened, &runs, &mut Shedder::default(), out)
+            .unwrap();
+        let all = Destinations {
+            near: true,
+            far: true,
+        };
+        for (_, batch) in self.receiver.forward(now.monotonic, all) {
+            self.forwarded_bytes += batch.len();
+            let verdicts = Forwarded::all_in(&batch).map(|it| (it.id(), self.judge(&it)));
+            let verdicts = verdicts.collect();
+            (self.receiver).on_verdicts(now, verdicts, KeyStep::default(), Duration::ZERO, out);
+        }
+    }
+
+    fn judge(&mut self, forwarded: &Forwarded<'_>) -> Verdict {
+        let next = match self.next {
+            Ok(next) => next,
+            Err(refusal) => return refusal,
+        };
+        let saved_now = match forwarded.first_seq(next) {
+            Some(first) if first > next => return Verdict::Gap { next },
+            Some(first) if first == next => REPORTS,
+            _ => 0,
+        };
+        let next = next + u64::from(saved_now);
+        self.next = Ok(next);
+        Verdict::Saved {
+            position: Position {
+                next,
+                ..Position::default()
+            },
+            saved_now,
+            commit: postcard::from_bytes(&[]).unwrap(),
+        }
+    }
+}
+
+/// Bug 3023.
+#[test]
+fn a_flood_of_packed_reports_that_save_nothing_costs_a_link_about_its_own_bytes() {
+    let over_quota = Verdict::over_quota(Duration::from_secs(1));
+    let (saved, gap) = (Ok(30_000), Ok(0));
+    for next in [saved, gap, Err(Verdict::Revoked), Err(over_quota)] {
+        let mut rig = Rig::new(next);
+        (0..20_000).for_each(|nth| rig.send(1 + nth % 100 * u64::from(REPORTS)));
+
+        let growth = rig.forwarded_bytes / (20_000 * RADIO_BYTES);
+        assert!(growth < 2, "{growth} times as much, with {next:?}");
+    }
+}
+
+#[test]
+fn replays_that_use_up_a_vehicles_allowance_do_not_hold_up_its_backlog() {
+    let mut rig = Rig::new(Ok(10_000));
+    (0..2_000).for_each(|_| rig.send(1));
+
+    for nth in 0..50 {
+        rig.send(10_000 + nth * u64::from(REPORTS));
+        (0..20).for_each(|_| rig.send(1));
+    }
+
+    assert_eq!(rig.next, Ok(10_000 + 50 * u64::from(REPORTS)));
+}
