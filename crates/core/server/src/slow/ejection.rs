@@ -61,11 +61,9 @@ impl Ejection {
         self.out.as_ref().map(|out| out.cause)
     }
 
-    /// One late turn is enough for a server to blame its CPU. That was a coincidence if its round trips are still
-    /// late once its loop is prompt.
-    pub fn on_choked(&mut self) {
-        if let Some(out) = self.out.as_mut().filter(|it| it.cause == Slowness::Cpu) {
-            out.cause = Slowness::Network;
+    pub fn move_blame(&mut self, from: Slowness, to: Slowness) {
+        if let Some(out) = self.out.as_mut().filter(|it| it.cause == from) {
+            out.cause = to;
         }
     }
 

@@ -56,6 +56,10 @@ pub(super) struct Link {
     pub empty_at: Duration,
     /// Of the last round trip. A link that has not been timed since is not thereby prompt.
     pub last_lag: Duration,
+    /// The part of that which was on the way in, and so behind nothing that this server had sent.
+    last_lag_in: Duration,
+    /// In microseconds, how long a probe seemed to take to come when a round trip was last on time.
+    prompt_transit: Option<i128>,
     /// The worst lag since it was last judged, and in the span before that.
     lags: [Duration; 2],
     /// What the lags since then amount to, if they turn out to be unusual.
@@ -121,6 +125,8 @@ impl Link {
             distance,
             timed_at,
             last_lag: Duration::ZERO,
+            last_lag_in: Duration::ZERO,
+            prompt_transit: None,
             lags,
             worst: Peak::over(WORST_LAG_SPAN),
             draining: None,
@@ -214,6 +220,10 @@ impl Link {
         if lag <= NO_QUEUE {
             self.empty_at = sent;
         }
+        let transit = transit(&(probe.sent_us, now));
+        self.prompt_transit.take_if(|_| lag <= MIN_LAG);
+        let later_us = transit - *self.prompt_transit.get_or_insert(transit);
+        self.last_lag_in = lag.min(Duration::from_micros(later_us.try_into().unwrap_or(0)));
         self.follow_queue(lag, ms(probe.queue_ms.into()), now);
         (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
         if self.draining.is_some() {
@@ -309,12 +319,14 @@ impl Link {
         self.heard.is_some_and(|(probe, _)| probe.is_slow)
     }
 
-    /// If its last round trip was late, whether by `beyond` this much, though the neighbour had links that were not.
-    pub fn late_while_others_are_prompt(&self, beyond: Duration, now: Duration) -> Option<bool> {
+    /// If its last round trip was late, whether by more than our own `queue` explains, though the neighbour had links that
+    /// were not. No queue of ours explains lag on the way in.
+    pub fn late_while_others_are_prompt(&self, queue: Duration, now: Duration) -> Option<bool> {
         let (probe, _) = self
             .heard
             .filter(|_| self.timed_at > self.prompt_at && self.is_heard(now))?;
-        Some(!probe.sees_only_lag && self.last_lag > beyond)
+        let unexplained = self.last_lag_in.max(self.last_lag.saturating_sub(queue));
+        Some(!probe.sees_only_lag && unexplained > SERIOUS_LAG)
     }
 
     /// `None` unless it was lately.

@@ -509,8 +509,7 @@ impl SlowServers {
             self.longest_queue = self.checks.queue;
         }
         let late = |queue: Duration| {
-            let beyond = queue + SERIOUS_LAG;
-            elsewhere().filter_map(move |link| link.late_while_others_are_prompt(beyond, now))
+            elsewhere().filter_map(move |link| link.late_while_others_are_prompt(queue, now))
         };
         self.late_since.take_if(|since| *since < self.prompt_at);
         let is_late = late(self.longest_queue).next().is_some();
@@ -526,9 +525,10 @@ impl SlowServers {
             has_no_excuse && ours_alone >= 2 && 2 * ours_alone > late(queue).count()
         };
         let is_choked = is_choked_beyond(self.longest_queue);
+        // One late turn is enough to blame the CPU, which was a coincidence if round trips stay late once the loop is prompt.
         // A burst excuses lag, but does not put it down to the CPU. On a link that stays late, that excuse never ends.
         if is_choked_beyond(Duration::ZERO) {
-            self.ejection.on_choked();
+            self.ejection.move_blame(Slowness::Cpu, Slowness::Network);
         }
         self.choked_credit = match is_choked {
             true => MAX_CHOKED_CREDIT.min(self.choked_credit + replication::TICK),
@@ -540,10 +540,15 @@ impl SlowServers {
         let reading = Reading {
             cpu: self.checks.cpu,
             lags: [self.usual_lag, cx.congestion.lag()],
+            is_halting: self.checks.is_halting(),
             unusual_load: (self.checks.has_unusual_load()).then(|| self.strain().datagrams_per_s),
         };
         let neighbours = self.links.values().filter_map(|link| link.strain(cx.now));
         self.starvation.tick(&reading, neighbours, cx.now);
+        // A loop that mostly waits for a core hears late of its syncs too.
+        if self.starvation.waited_percent > 50 {
+            self.ejection.move_blame(Slowness::Disk, Slowness::Cpu);
+        }
     }
 
     /// Only other sites have a say: a site's own servers cannot see that its way out is slow.

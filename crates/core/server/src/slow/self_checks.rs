@@ -22,6 +22,9 @@ const STALLING_AFTER: Duration = Duration::from_millis(50);
 /// Both outlast the time that neighbours take to notice.
 const BUSY_FOR: Duration = Duration::from_secs(2);
 const STALLING_FOR: Duration = Duration::from_secs(1);
+/// A loop is halting once it has spent this much longer waiting for a core than not, with no load to explain that. It takes
+/// several stalls, since each counts for at most a third of it.
+const HALTING_AFTER: Duration = Duration::from_millis(900);
 
 pub(crate) struct SelfChecks {
     pub disk: DiskTimer,
@@ -40,6 +43,8 @@ pub(crate) struct SelfChecks {
     bulk_sent: Rate,
     turn_due: Option<Duration>,
     stalling_until: Duration,
+    /// Its balance towards [`HALTING_AFTER`], and when that was last reckoned.
+    halted: (Duration, Duration),
     /// The lag that its [output](super::output) explains.
     pub(super) queue: Duration,
 }
@@ -62,12 +67,17 @@ impl SelfChecks {
             bulk_sent,
             turn_due,
             stalling_until,
+            halted: Default::default(),
             queue: Duration::ZERO,
         }
     }
 
     pub fn on_cpu_time(&mut self, time: CpuTime, now: Duration) {
-        self.cpu = time;
+        let (balance, then) = self.halted;
+        let waited = time.waited.saturating_sub(self.cpu.waited) * (!self.is_busy(now)).into();
+        let balance = balance.saturating_sub(now.saturating_sub(then + waited));
+        let balance = HALTING_AFTER.min(balance + waited.min(HALTING_AFTER / 3));
+        (self.cpu, self.halted) = (time, (balance, now));
         let cpu = time.used;
         let (began, cpu_then) = *self.cpu_window.get_or_insert((now, cpu));
         if now >= began + CPU_WINDOW {
@@ -132,6 +142,10 @@ impl SelfChecks {
 
     pub fn is_sending_bulk(&self) -> bool {
         self.bulk_sent.per_s > BULK_SHARE * self.sent.per_s
+    }
+
+    pub(super) fn is_halting(&self) -> bool {
+        self.halted.0 == HALTING_AFTER
     }
 
     /// Its loop has lately run late, or is doing so now.

@@ -3,11 +3,14 @@
 //! A host that steals time does so a few milliseconds at a go. No one round trip is then late enough to be evidence,
 //! but a report meets a dozen such waits. Nor can neighbours tell them from the waits that load causes. The server can,
 //! since it knows for how long its loop neither ran nor slept. So it judges that itself, against what they say of theirs.
+//!
+//! One whose loop hardly runs at all does not wait for its windows. Neighbours would usually suspect it sooner, but they
+//! take its lag for a queue if it has just sent a burst or been busy.
 
 use std::time::Duration;
 
 use super::median::median;
-use crate::messages::Strain;
+use crate::{messages::Strain, overload::congestion::MIN_LAG};
 
 /// How many ticks are judged together. A stall of any length spoils only one such window.
 const WINDOW_TICKS: u32 = 10;
@@ -43,6 +46,8 @@ pub(super) struct Reading {
     pub cpu: CpuTime,
     /// Of most of its own links, and of most of its neighbours'.
     pub lags: [Duration; 2],
+    /// Its loop has lately waited for a core for most of the time, and not because of its load.
+    pub is_halting: bool,
     /// Its datagrams a second, if those are far more than it is used to.
     pub unusual_load: Option<u32>,
 }
@@ -69,6 +74,10 @@ impl Starvation {
         neighbours: impl Iterator<Item = Strain> + Clone,
         now: Duration,
     ) {
+        let [lag, others_lag] = reading.lags;
+        if reading.is_halting && lag > MIN_LAG && others_lag <= HARMLESS_LAG {
+            (self.bad_windows, self.is_starved) = (self.bad_windows.max(ENOUGH_WINDOWS), true);
+        }
         let next = || Window {
             began: (now, reading.cpu),
             ticks: 0,
