@@ -85,13 +85,8 @@ fn clear_backlogs(world: &mut World) -> (Duration, Duration) {
 /// Its load is over twice what it is used to, which would be an excuse if its neighbours' were not too.
 #[test]
 fn a_starved_server_leaves_the_routes_and_the_lead_until_it_is_well_even_in_a_rush_hour() {
-    starve_a_server(1);
-}
-
-#[test]
-#[should_panic(expected = "ms against")]
-fn known_issue_3102_waits_never_rise_by_half_without_a_starved_server() {
-    for seed in 22_001..22_100 {
+    // On the second, its vehicles' reports just missed their new leader's proposals. On the third it blamed its disk.
+    for seed in [1, 22_001, 253_001] {
         starve_a_server(seed);
     }
 }

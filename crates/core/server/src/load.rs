@@ -19,6 +19,8 @@ pub(crate) struct Load {
     pub bytes_applied: u64,
     /// About how many of the bytes that it has sent were bulk.
     pub bulk_bytes: u64,
+    /// It leads a shard in place of the server that is nearest to that shard's vehicles.
+    pub leads_for_another: bool,
     /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
     pub saw_stop_and_wait_at: Option<Duration>,
 }

@@ -333,6 +333,10 @@ impl BatchTimer {
         {
             self.rates.propose = self.rates.propose.max(STOP_AND_WAIT_RATE);
         }
+        // Those reports come from afar, and one that just misses a proposal must not wait a whole tick for the next.
+        if !is_congested && load.leads_for_another {
+            self.rates.propose = self.rates.propose.max(self.rates.forward_far);
+        }
         if !is_congested && saved > 2 * acks {
             self.rates.forward_near = self.rates.forward_near.max(STOP_AND_WAIT_RATE);
         }
