@@ -31,6 +31,8 @@ The addresses are in `anycast.toml`, since the previous release refuses a `serve
 
 ## Measured
 
+Routes have since been [made to leave sooner](routes-that-leave-in-100-ms.md).
+
 These are the times from a fault until no route leads there from the carrier, in either family. They are from ten rounds of `testing/anycast/check --time 10` with BIRD 2.0.12 and a development build,
 on one crowded machine of 32 cores. A real carrier adds its own time to converge.
 

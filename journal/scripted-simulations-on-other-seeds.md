@@ -85,6 +85,8 @@ No bound was loosened, and each test keeps its seed. Each expected failure begin
 | 3102 | `stolen_time::a_starved_server_leaves_...` | 1 of 4 | 1.51 times the calm wait, against 1.5 |
 | 3104 | `queries::a_few_queries_are_answered_...` | 1 of 30 | 3 of 301 timed out, against none |
 
+Bug 3101, and the starved server of bug 3102, have since been [traced and fixed](bug-3101-queues-excused-what-they-could-not-cause.md).
+
 In both stalls of bug 3101, the server's own burst after a stall counted as a queue of 0.3 to 1.8 s, which excuses lag. We did not prove that this is the whole cause, and did not trace the others.
 
 ## What is left

@@ -1,0 +1,17 @@
+# Bugs 3101 and 3102: queues excused what they could not cause
+
+Status: fixed. Found by [running the scripted simulations on other seeds](scripted-simulations-on-other-seeds.md#bounds-that-are-missed).
+
+Four tests of slow servers missed their bounds on some seeds. We traced each server's judgement at every tick on the seeds that failed, and found four causes. No bound was changed.
+
+| Test | Failed, of 30 | Cause | Fix |
+|---|---|---|---|
+| `a_server_whose_way_in_is_choked_...` | 5 | It had just answered a query, and that burst excused 0.4 to 0.6 s of lag | A round trip's lag is split by direction, against the last one that was on time. A server's own queue excuses none on the way in |
+| `a_server_may_catch_up_...` | 3 | Neighbours took its lag for a queue that was draining, after a burst or an earlier busy spell. Jitter of 40 ms passed for progress | A loop that has waited for a core 0.9 s longer than it has not, with no load to explain that, is starved at once if it alone lags |
+| `a_stall_as_its_link_turns_slow_...` | 1 | The same | The same |
+| `a_starved_server_leaves_...` | 1 | It heard late of its own syncs, and left as a slow disk | The blame moves to the CPU if the loop waits for over half of the time |
+| The same | 3 | Under 100 reports a second a leader proposes ten times a second. Reports from its shard's home came a few milliseconds too late for that, once the lead had left home, and waited 174 ms against 116 | A server that leads for another proposes as often as far reports are forwarded |
+
+**A wrong guess.** We had blamed both stalls on the server's burst after the stall, and began to take the time stalled off the queue that it claims. On one of the three seeds it claimed none until 1.4 s had passed, and was excused all the same. So we dropped that, and let the server that knows of its stalls judge them.
+
+RESULTS
