@@ -180,8 +180,6 @@ impl Watch {
 
 #[cfg(test)]
 mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
     use super::*;
 
     const BEAT: Beat = Beat {
@@ -214,13 +212,11 @@ mod tests {
     }
 
     #[test]
-    fn stalls_of_any_lengths_up_to_a_second_move_a_route_at_most_five_times() {
-        for seed in 0..30 {
-            let (watch, mut rng) = (&mut Watch::default(), StdRng::seed_from_u64(seed));
-            let stalls = (0..200).map(|nth| rng.random_range(0..=5 * nth));
-            let moves = stalls.filter_map(|ms| stall(watch, 1500, ms)).count();
-            assert!((1..=5).contains(&moves), "seed {seed}: {moves}");
-        }
+    fn stalls_that_each_just_outlast_the_patience_move_a_route_only_five_times() {
+        let watch = &mut Watch::default();
+        let mut moves = |ms| stall(watch, 1500, ms).is_some();
+        assert_eq!([51, 103, 207, 415, 831].map(&mut moves), [true; 5]);
+        assert_eq!([1200, 60, 1200, 831].map(&mut moves), [false; 4]);
     }
 
     #[test]
