@@ -14,4 +14,15 @@ Four tests of slow servers missed their bounds on some seeds. We traced each ser
 
 **A wrong guess.** We had blamed both stalls on the server's burst after the stall, and began to take the time stalled off the queue that it claims. On one of the three seeds it claimed none until 1.4 s had passed, and was excused all the same. So we dropped that, and let the server that knows of its stalls judge them.
 
-RESULTS
+**Afterwards.** The three tests in `slow_servers` passed on 30 shifts of 30. The seeds that had failed are now part of their tests, in place of the expected failures.
+
+## What a starved server costs
+
+This is the worst second's p99 in ms, from the fault on, over four seeds of a simulation with 15 servers and 600 reports a second. The aim is 450 with quick routes. We did not measure it before these changes, or with real processes.
+
+| After each turn the loop waits | Routes take 0.1 s | 1 s |
+|---|---|---|
+| Up to 70 ms | 195 to 211 | 195 to 211 |
+| Up to 140 ms | 234 to 315 | 290 to 337 |
+| Up to 250 ms | 317 to 419 | 327 to 431 |
+| 200 ms | 332 to 421 | 417 to 623 |
