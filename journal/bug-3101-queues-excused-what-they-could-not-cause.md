@@ -1,6 +1,6 @@
 # Bugs 3101 and 3102: queues excused what they could not cause
 
-Status: fixed. Found by [running the scripted simulations on other seeds](scripted-simulations-on-other-seeds.md#bounds-that-are-missed).
+Status: fixed, though the last cause below is not proven. Found by [running the scripted simulations on other seeds](scripted-simulations-on-other-seeds.md#bounds-that-are-missed).
 
 Four tests of slow servers missed their bounds on some seeds. We traced each server's judgement at every tick on the seeds that failed, and found four causes. No bound was changed.
 
@@ -15,6 +15,9 @@ Four tests of slow servers missed their bounds on some seeds. We traced each ser
 **A wrong guess.** We had blamed both stalls on the server's burst after the stall, and began to take the time stalled off the queue that it claims. On one of the three seeds it claimed none until 1.4 s had passed, and was excused all the same. So we dropped that, and let the server that knows of its stalls judge them.
 
 **Afterwards.** The three tests in `slow_servers` passed on 30 shifts of 30. The seeds that had failed are now part of their tests, in place of the expected failures.
+
+`a_starved_server_leaves_...` passed on 15 seeds, those that had failed among them, but **the last fix is not shown to be why.** We read that cause from the code, and did not measure the fix by itself.
+On twelve of those seeds, with quicker elections as well, the wait was still 158 to 180 ms, and the calm wait that it is held to was 111 to 162. The worst ratio was 1.47, against the bound of 1.5, so other seeds may fail.
 
 ## What a starved server costs
 
