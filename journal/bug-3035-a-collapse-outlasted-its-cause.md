@@ -31,16 +31,16 @@ We had guessed at 4 and 5 from the code. They add waits, but neither stops acks.
 
 | Change | What it gains by itself |
 |---|---|
-| A window for each shard, once a queue stands (`overload/window.rs`), and memory for 500,000 packets | In simulation, a link that carries half of 7,900 reports a second saves 3,800 to 4,600, and forgets none |
+| A window for each shard, once a queue stands (`overload/window.rs`), and memory for 500,000 packets | In simulation, a link that carries half of 7,900 reports a second saves 3,800 to 4,600, and forgets none. Without the window that fell to 850, and 77,000 were forgotten |
 | A thread for handshakes on each core | The neighbour made 11,300 a second and dropped none, where cores were free |
-| A hello that awaits its verdict is not worked on again | In simulation with slow commits, about one welcome for each reboot |
+| A hello that awaits its verdict is not worked on again | In simulation with slow commits, 50 reboots cost at most 65 welcomes, and not 156 |
 | Slices of 0.5 ms for the loop and its helpers | On one core beside two spinning processes, the loop waited 18% of the time, and not 30% |
 | Stripes open after one loss, if the socket then stays full and the path has no queue | Not measured apart |
 | A swamped leader hands over to the nearest voter | Not measured apart |
 | A loaded server that is short of CPU takes 200 new API connections a second | Not measured apart |
 
 The window's first form closed while the oldest batch was late, and opened when the queue had drained. It saved as much, but its queue swung between nothing and five seconds. A limit by Little's law is steady.
-On one seed in ten a vehicle still held its reports 13 s after the overload had ended, and the waitlist could ask for that long. So the window asks for 6 s at most.
+On one seed in ten a vehicle still held its reports 13 s after the overload had ended, and the waitlist could ask for that long. To cap only the window's waits did not help, since it was catching up by then. So no vehicle without a backlog is asked for over 6 s.
 
 ## The result
 

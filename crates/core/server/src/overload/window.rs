@@ -21,8 +21,6 @@ const TARGET: Duration = Duration::from_millis(250);
 const BURST: Duration = Duration::from_millis(400);
 /// The limit holds until the shard has gone this long without both answering and causing a refusal.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
-/// With the half that a vehicle may add, it is back within 10 s of the overload's end.
-const MAX_WAIT: Duration = Duration::from_secs(6);
 
 pub(crate) struct Window {
     pub waitlist: Waitlist,
@@ -86,7 +84,7 @@ impl Window {
     ) -> Result<(), Duration> {
         if now < self.overloaded_until && packets >= self.limit {
             self.has_refused = true;
-            return Err(self.waitlist.join(session, now).min(MAX_WAIT));
+            return Err(self.waitlist.join(session, now));
         }
         self.waitlist.on_admitted(now);
         Ok(())

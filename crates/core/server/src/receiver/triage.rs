@@ -15,6 +15,9 @@ use crate::{
     overload::{Class, MAX_FRESH_BYTES, Shedder},
 };
 
+/// For a vehicle that has no backlog. With the half that it may add, it is back within 10 s of an overload's end.
+const MAX_WAIT: Duration = Duration::from_secs(6);
+
 pub(super) enum Triage {
     Forward(Rank),
     /// It shares the verdict of the packet with this id.
@@ -116,7 +119,10 @@ pub(super) fn triage(
         if let Some(id) = last.map(|it| it.id) {
             pending.end_flight_at(id);
         }
-        return Triage::Refuse(wait);
+        return Triage::Refuse(match class {
+            Class::Backlog => wait,
+            _ => wait.min(MAX_WAIT),
+        });
     }
     if let Some(gate) = gate_of(class).filter(|_| ahead_by.is_some_and(|it| it != 0))
         && earlier().take_while(|it| it.is_waiting).any(|it| {
