@@ -1,6 +1,6 @@
 # Bug 3100: a full server rewrote its log, and left service
 
-Status: open. Found by [running a scripted simulation on other seeds](scripted-simulations-on-other-seeds.md). It loses nothing, and ends when room is made.
+Status: fixed. Found by [running a scripted simulation on other seeds](scripted-simulations-on-other-seeds.md). It lost nothing, and ended when room was made.
 
 Two disks of five were full, and a third server rebooted. While it was down, the full servers took what they had missed until 1.1 reserves were left, as [bug 1400](bug-1400-a-full-voter-refused-what-would-have-fitted.md) allows.
 One of them then fell below one reserve, and left service. The rebooted server could recover only with word from all five, so the shards waited. This happened on 1 seed of 41.
@@ -10,10 +10,18 @@ Nothing charges for the copy, and the margin was 3,000 bytes. A real disk's marg
 
 We first guessed that new reports had filled the disk, since only entries that were missed are charged. A trace of the appends showed that they brought 34 bytes.
 
-| Option, none of them built | Against it |
+| Option | Why not, or why |
 |---|---|
 | Do not reclaim the log on a full disk | The engine's one call also frees and reuses old files, so the log would grow instead |
 | Charge each entry twice | That was bug 1400 |
-| On a full disk, only delete the files that nothing needs | The engine's call for that begins new files each time, and panics at any error. It is the first to try |
+| The engine's call that only deletes | It begins a new file each time, and recovery takes a short file to be damaged |
+| Always only delete, on a full disk | One idle replica's hard state would pin the oldest file, and so all the others |
+| **Copy only what the disk can afford** | Chosen. Only this one was built (`storage/src/log/reclaim.rs`) |
 
-`known_issue_3100_nor_if_a_full_server_rewrites_its_log_as_it_catches_up` shows it.
+The log now keeps the size of each live entry, which bounds any copy. If the disk would not be full even after that, the engine reclaims as it likes.
+Otherwise everything live is copied at once, but only if the log is over twice that size and 1.1 reserves would be left, so the copy frees more than it takes.
+Failing that, the engine is asked to rewrite up to file 0. That copies nothing, begins no file, and deletes the files that nothing needs.
+
+The cost is 16 bytes of memory for each live entry. A log whose dead files are pinned is kept if the disk cannot lend the room to copy its live entries.
+
+`nor_does_a_full_server_spend_its_last_room_on_rewriting_its_log` shows it, on the seed that failed and seven more.

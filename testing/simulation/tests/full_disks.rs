@@ -429,11 +429,10 @@ fn nor_do_any_reboots_beside_two_full_disks() {
     (1..=4).for_each(|count| black_out_beside_full_disks(1, &[ServerId(4), ServerId(5)], count));
 }
 
-/// About one seed in forty shows it, so this begins with one that did.
+/// Bug 3100. About one seed in forty showed it, so this begins with one that did.
 #[test]
-#[should_panic(expected = "still holds")]
-fn known_issue_3100_nor_if_a_full_server_rewrites_its_log_as_it_catches_up() {
-    for seed in 33_001..33_400 {
+fn nor_does_a_full_server_spend_its_last_room_on_rewriting_its_log() {
+    for seed in 33_001..33_009 {
         black_out_beside_full_disks(seed, &[ServerId(4), ServerId(5)], 1);
     }
 }

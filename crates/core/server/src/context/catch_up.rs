@@ -6,8 +6,7 @@ use std::mem;
 use directory::DiskSpace;
 use replication::Entry;
 
-/// At least what the log stores beside an entry's data.
-const ENTRY_OVERHEAD_BYTES: u64 = 64;
+use crate::logged_bytes;
 
 /// An entry is charged only until the disk has been measured with it, since the log may have had files to reuse.
 #[derive(Default)]
@@ -26,8 +25,7 @@ impl Room {
 
     /// Returns whether they fit. Their flush waits for room by itself.
     pub fn take(&mut self, entries: &[Entry]) -> bool {
-        let size = |it: &Entry| it.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
-        let bytes = self.taken_bytes + entries.iter().map(size).sum::<u64>();
+        let bytes = self.taken_bytes + entries.iter().map(logged_bytes).sum::<u64>();
         let fits = self.space.is_none_or(|it| it.can_catch_up(bytes));
         if fits {
             self.taken_bytes = bytes;

@@ -75,6 +75,12 @@ pub enum LogChange {
     Discard,
 }
 
+/// At least what `entry` takes in the log.
+pub fn logged_bytes(entry: &replication::Entry) -> u64 {
+    const OVERHEAD_BYTES: u64 = 64;
+    entry.data.len() as u64 + OVERHEAD_BYTES
+}
+
 /// Slow work for the disk. `Flush`, `SetLogAside`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
 pub enum Job {
     /// It needs only a thread.

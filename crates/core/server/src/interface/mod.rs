@@ -16,7 +16,7 @@ pub use archive::{
 pub use backup::{Backup, GroupRecord, Rank};
 pub use disk::{
     Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,
-    SavedReplica, Scan, Task, TaskKind,
+    SavedReplica, Scan, Task, TaskKind, logged_bytes,
 };
 pub use endings::Endings;
 pub use footprint::{Footprint, Footprinted, LogOutline, Traces};

@@ -5,6 +5,7 @@
 mod direct;
 mod files;
 mod prefix;
+mod reclaim;
 mod recovery;
 mod scrub;
 mod synced;
@@ -14,14 +15,14 @@ mod writer;
 use std::{path::Path, sync::Arc};
 
 use directory::{LogId, Provenance};
-use host::{fs, sync::Mutex, thread};
+use host::{fs, sync::Mutex};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
 use server::LogChange;
 use wire::ShardId;
 pub use writer::LogWriter;
 
-use self::{files::Files, synced::SyncedLengths};
+use self::{files::Files, reclaim::LiveEntries, synced::SyncedLengths};
 use crate::{Failure, Tuning, disk::checksummed, error::is_unreadable, lock};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and marked durable.
@@ -43,6 +44,7 @@ pub struct Log {
     /// A wipe writes and reclaims too, and the engine's own locks would stop a simulation.
     writing: Mutex<()>,
     reclaiming: Mutex<()>,
+    live: Mutex<LiveEntries>,
 }
 
 struct Entries;
@@ -86,6 +88,7 @@ impl Log {
             files,
             writing: Mutex::default(),
             reclaiming: Mutex::default(),
+            live: Mutex::default(),
         })
     }
 
@@ -109,16 +112,6 @@ impl Log {
     ) -> Result<(), Failure> {
         self.files.record(change);
         self.files.fuse.check(Ok(()))
-    }
-
-    fn reclaim(&self) -> Result<(), Failure> {
-        let _reclaiming = lock(&self.reclaiming);
-        self.files.delete_spares_passed_over();
-        // The engine caches the last block that each thread read by its place alone, and simulated servers
-        // share a thread. A simulation stands still during the reclaim, so the record must be free before it.
-        self.record(|_| Ok(()))?;
-        let reclaim = || self.engine.purge_expired_files();
-        thread::with_fresh_locals(|| self.files.fuse.shield(reclaim)).map(drop)
     }
 }
 

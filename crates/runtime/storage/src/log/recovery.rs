@@ -87,6 +87,7 @@ impl Log {
                 );
                 add_contents(&mut mends, id, &[], Some(saved.hard_state))?;
             }
+            lock(&log.live).add(id, &saved.entries);
             replica.log = saved;
         }
         log.write(&mut mends)?;

@@ -70,10 +70,7 @@ impl Log {
 
     fn rewrite_through(&self, file: u64) -> Result<(), Failure> {
         let rewrite = || {
-            let manager = self.engine.purge_manager();
-            // In this order, each live entry is copied once.
-            manager.must_rewrite_rewrite_queue();
-            manager.must_rewrite_append_queue(Some(file), None);
+            self.empty_files_through(file);
             Ok(())
         };
         // As for a reclaim.

@@ -29,7 +29,7 @@ impl LogWriter {
         threads.spawn("reclaim", move || {
             reclaims
                 .iter()
-                .try_for_each(|()| log.reclaim())
+                .try_for_each(|()| log.reclaim_within_room(&shared))
                 .unwrap_or_else(|failure| shared.fail(failure));
         });
         let (log, shared) = writer.clone();
@@ -110,7 +110,7 @@ fn keep_writing(
     let mut bytes_since_reclaim = file_bytes;
     while let Ok(first) = waiting.recv() {
         let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
-        let mut has_move = false;
+        let (mut has_move, mut changes) = (false, Vec::new());
         for batch in [first].into_iter().chain(waiting.try_iter()) {
             number = batch.number;
             frees_entries |= batch.changes.iter().any(
@@ -131,6 +131,7 @@ fn keep_writing(
             if let Some(provenance) = &batch.provenance {
                 add_provenance(&mut merged, provenance)?;
             }
+            changes.extend(batch.changes);
             if merged.approximate_size() >= MAX_WRITE_BYTES {
                 break;
             }
@@ -141,6 +142,9 @@ fn keep_writing(
         bytes_since_reclaim += shared.io_pacer.time_write(|| log.write(&mut merged))? as u64;
         if has_move {
             wipe::note_move(shared);
+        }
+        for (id, change) in changes {
+            lock(&log.live).on_written(id, &change);
         }
         recorder.add(number, is_critical);
         // On a slow disk the next write overlaps the second sync. On a quick one, a wake-up would cost more.
