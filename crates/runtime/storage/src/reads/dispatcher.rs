@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
+    mem,
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -56,7 +57,7 @@ pub struct Dispatcher {
     /// The ranges that peers have been asked for, each with the other lookups that await it. When a holder goes, all its
     /// lookups lack the same indexes at once.
     asked: BTreeMap<RangeKey, Vec<u64>>,
-    handed_back_at: Instant,
+    answered_for_at: Instant,
     calls: Calls<Purpose>,
 }
 
@@ -98,7 +99,7 @@ impl Dispatcher {
             fetching: BTreeMap::new(),
             last_key: 0,
             asked: BTreeMap::new(),
-            handed_back_at: Instant::now(),
+            answered_for_at: Instant::now(),
             calls: Calls::new(),
         }
     }
@@ -158,7 +159,7 @@ impl Dispatcher {
             while let Some((peer, purpose)) = self.calls.take_overdue() {
                 self.on_call_ended(peer, purpose, None);
             }
-            self.hand_back_the_slow();
+            self.answer_for_the_slow();
             self.give_out_work();
             (0..self.slots.len()).for_each(|kind| self.give_out_slots(kind));
         }
@@ -174,24 +175,31 @@ impl Dispatcher {
             || are_slots_awaited
     }
 
-    /// A slow store must not make this server seem silent to a peer that asked only for its disks.
-    fn hand_back_the_slow(&mut self) {
+    /// Neither a slow store nor a long search on other disks must make this server seem silent to the peer that asked.
+    /// That peer would avoid it for every lookup, and might be left with too few holders to decode from.
+    fn answer_for_the_slow(&mut self) {
         let now = Instant::now();
-        if now < self.handed_back_at + TICK {
+        if now < self.answered_for_at + TICK {
             return;
         }
-        self.handed_back_at = now;
+        self.answered_for_at = now;
         let mut replies = Vec::new();
         for (pending, _) in self.fetching.values_mut() {
-            if pending.is_beyond_request && (pending.page_due..pending.deadline).contains(&now) {
+            let is_slow = (pending.page_due..pending.deadline).contains(&now);
+            let Some(asker) = pending.asker.filter(|_| is_slow) else {
+                continue;
+            };
+            if pending.is_beyond_request {
                 // It ends when its bytes come, with a reply that the peer ignores.
                 pending.deadline = now;
                 let found = pending.gathered.take().unwrap_or(Found::ArchiveUnavailable);
-                replies.extend(pending.asker.map(|asker| (asker, found)));
+                replies.push((asker, ReadReply::Found(found)));
+            } else if !pending.is_in_archive && !mem::replace(&mut pending.is_promised, true) {
+                replies.push((asker, ReadReply::Delayed(())));
             }
         }
-        for (asker, found) in replies {
-            self.reply(asker, ReadReply::Found(found));
+        for (asker, reply) in replies {
+            self.reply(asker, reply);
         }
     }
 
@@ -232,12 +240,14 @@ impl Dispatcher {
     }
 
     fn pass_on(&mut self, pending: Box<PendingLookup>, peer: ServerId) {
+        // A peer that is decoding says so, and has longer. Either way there is time to try another.
+        let patience = CALL_TIMEOUT * if pending.is_in_archive { 1 } else { 2 };
         let read = HistoryRead {
             shard: pending.shard,
             lookup: pending.lookup.clone(),
             is_in_archive: pending.is_in_archive,
             silent: pending.silent.clone(),
-            time_left: (pending.deadline - Instant::now()).min(CALL_TIMEOUT),
+            time_left: (pending.deadline - Instant::now()).min(patience),
         };
         self.call(
             peer,
@@ -532,7 +542,7 @@ impl Dispatcher {
     }
 
     fn finish(&mut self, mut pending: Box<PendingLookup>, found: Option<Found>) {
-        self.slots[usize::from(pending.is_in_archive)].free += std::mem::take(&mut pending.slots);
+        self.slots[usize::from(pending.is_in_archive)].free += mem::take(&mut pending.slots);
         if let Some(search) = pending.search().filter(|_| found.is_some()) {
             lock(&self.shared.searches).note_answered(search);
         }

@@ -16,7 +16,7 @@ const AVOID_FOR: Duration = Duration::from_millis(1500);
 pub struct Calls<T> {
     /// Oldest first.
     sent: BTreeMap<u64, Sent<T>>,
-    /// Those whose replies are waiting for a link. Their peers are not silent, so they have longer.
+    /// Those whose replies are waiting for a link, or for other disks. Their peers are not silent, so they have longer.
     delayed: BTreeMap<u64, Sent<T>>,
     avoided_until: BTreeMap<ServerId, Instant>,
     last_number: u64,

@@ -10,6 +10,7 @@ use wire::{SessionId, ShardId};
 
 use super::{
     findings::Findings,
+    peers::CALL_TIMEOUT,
     reader::{Gathered, Reader, is_short, scope},
     remote::{Remote, Want},
 };
@@ -49,6 +50,8 @@ pub struct PendingLookup {
     pub slots: isize,
     /// A peer has had no room on its link for bytes that it needs.
     pub is_refused: bool,
+    /// Its asker has been told that the answer is coming.
+    pub is_promised: bool,
     pub remote: Remote,
     pub gathered: Gathered,
     /// `None` until its first run.
@@ -84,6 +87,8 @@ impl PendingLookup {
             time_left,
         } = read;
         let time_left = time_left.min(HistoryRead::MAX_TIME_LEFT);
+        // A peer must hear something well before it takes this server for silent.
+        let patience = asker.map_or(time_left, |_| time_left.min(CALL_TIMEOUT));
         Box::new(Self {
             needs_copies: matches!(lookup, Lookup::Session { .. }),
             id,
@@ -98,10 +103,11 @@ impl PendingLookup {
             connection: None,
             slots: 0,
             is_refused: false,
+            is_promised: false,
             remote: Remote::default(),
             gathered: Gathered::default(),
             findings: None,
-            page_due: came + PAGE_TIMEOUT.min(time_left / 2),
+            page_due: came + PAGE_TIMEOUT.min(patience / 2),
             failed_tries: 0,
             damaged: Vec::new(),
             bad_copies: Vec::new(),
