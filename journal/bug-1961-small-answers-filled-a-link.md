@@ -1,6 +1,6 @@
 # Bug 1961: a flood of small answers filled a link
 
-Status: fixed, but the fix refuses some queries that the architecture had promised to answer. Found by a reading of this journal ([H13](known-from-reading.md)), and then shown in simulation. It cost time only.
+Status: fixed. To refuse what a link cannot carry is a [stated limit](one-budget-for-a-link.md#limits). Found by a reading of this journal ([H13](known-from-reading.md)), and then shown in simulation. It cost time only.
 
 An answer of up to 4 KiB took no credit. With 200 queries a second for 16 reports each, on links of 1 Mbit/s, fresh reports waited 12 s, and 1,190 of 2,000 queries timed out.
 

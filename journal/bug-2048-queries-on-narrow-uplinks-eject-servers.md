@@ -1,6 +1,6 @@
 # Bug 2048: queries on narrow uplinks get sound servers ejected
 
-Status: fixed in part. Queries no longer fail, but servers are still called slow. Found by a tester, on real servers. The tester saw it in 0.2.0 too. It costs time only.
+Status: fixed, in the end by [one budget for a link](one-budget-for-a-link.md). Found by a tester, on real servers. The tester saw it in 0.2.0 too. It cost time only.
 
 Five sites of two servers have uplinks of 1 Mbit/s. Three readers in other sites query one history of 1,500 reports at once.
 Servers with no fault are then called slow, some leave the routes, and queries can time out or be refused.

@@ -1,6 +1,6 @@
 # Bug 590: fresh reports wait in some floods
 
-Status: open for a link that narrows in the midst of heavy reading, and for some bursts of reads on a narrow one. Four causes are fixed. Found by the storms. It costs time only.
+Status: fixed, by the four causes here and [three more](one-budget-for-a-link.md). A link that narrows in the midst of heavy reading is a [stated limit](../docs/limits.md#slow-links-and-disks). Found by the storms. It cost time only.
 
 Two storms in five end with a flood of backlogs, on links that have three to seven times what they need. Fresh reports may wait 2 s more than twice their longest wait before it.
 Of the 160 such seeds from 40 to 439, two missed that: seed 206 by 2.66 s against 2.39, and seed 221 by 3.51 s against 2.69.

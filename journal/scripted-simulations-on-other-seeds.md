@@ -17,7 +17,7 @@ So 370 tests got fewer than 30. Of 10,539 runs, 301 failed, in 43 tests. A 44th 
 | Test | Failed | Outcome |
 |---|---|---|
 | `given_up::so_it_may_amid_moves` | 1 of 6 | [Bug 3103](bug-3103-a-former-holder-kept-a-lost-heir-from-being-replaced.md), fixed |
-| `full_disks::nor_do_any_reboots_...` | 1 of 3 | [Bug 3100](bug-3100-a-full-server-rewrote-its-log.md), open |
+| `full_disks::nor_do_any_reboots_...` | 1 of 3 | [Bug 3100](bug-3100-a-full-server-rewrote-its-log.md), fixed |
 
 ## Tests that forbade what the product may do
 
@@ -89,7 +89,8 @@ Bug 3101, and the starved server of bug 3102, have since been [traced and fixed]
 
 In both stalls of bug 3101, the server's own burst after a stall counted as a queue of 0.3 to 1.8 s, which excuses lag. We did not prove that this is the whole cause, and did not trace the others.
 
+Those in `flow` and `queries` have since been [traced and fixed](one-budget-for-a-link.md).
+
 ## What is left
 
-- The nine tests above, and the one of bug 3100, still pass by their seeds. A change that shifts them can fail the gate, most likely in `flow` and `slow_servers`.
 - A test that got few shifts may hide a failure as common as one in three.

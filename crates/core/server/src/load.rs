@@ -21,6 +21,8 @@ pub(crate) struct Load {
     pub bulk_bytes: u64,
     /// It leads a shard in place of the server that is nearest to that shard's vehicles.
     pub leads_for_another: bool,
+    /// And how many others were pages, for readers that kept up.
+    pub page_bytes: u64,
     /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
     pub saw_stop_and_wait_at: Option<Duration>,
 }

@@ -7,7 +7,7 @@
 //! syncs them once.
 //!
 //! A server spends the CPU that it has free on a short interval, once it has reports enough to share one. One that is short of CPU, or whose
-//! network is congested, lengthens the interval as far as the budget for the wait allows.
+//! link is full, lengthens the interval as far as the budget for the wait allows.
 //!
 //! Reports for a far site's shards are the slowest of all, and may miss the proposal that they were sent for. So they
 //! may then have a shorter batch interval of their own. At 833 reports a second:
@@ -52,6 +52,9 @@ const PROMPT_TURNS: u32 = 24;
 /// one seems to be doing so, proposals come at least this often. So do forwards, while most reports are of backlogs.
 const STOP_AND_WAIT_LASTS: Duration = Duration::from_secs(1);
 const STOP_AND_WAIT_RATE: Rate = Rate(30);
+/// A short interval spends a link on headers, which leaves bulk little of a narrow one. Bulk lets the queue empty
+/// now and then, so the link counts as full for this long after it has lagged.
+const LINK_FULL_LASTS: Duration = Duration::from_secs(3);
 /// A tick with this many reports a second is believed at once, if that is a doubling. It is more than two batches of a light load.
 const SUDDEN_LOAD: u64 = 3_000;
 
@@ -123,6 +126,7 @@ pub(crate) struct BatchTimer {
     turns_since_tick: u32,
     /// See [`HEARTBEATS_GATHER_FOR`].
     quiet_until: Duration,
+    link_full_until: Duration,
     /// When the load was last measured, and the counts that it was measured by.
     measured: (Duration, [u64; 4]),
 }
@@ -143,6 +147,7 @@ impl BatchTimer {
             next_tick: now,
             turns_since_tick: 0,
             quiet_until: now,
+            link_full_until: now,
             measured: (now, [0; 4]),
         }
     }
@@ -314,6 +319,9 @@ impl BatchTimer {
         // Congestion leaves empty ticks, and brings a vehicle's reports together. Shorter intervals would only add to it.
         let is_congested = cx.congestion.is_severe();
         self.is_idle = a_second == 0 && !is_congested;
+        if cx.congestion.is_link_full() {
+            self.link_full_until = cx.now + LINK_FULL_LASTS;
+        }
         // A tick holds few reports at a low load, and one late batch must not change the intervals.
         self.load = if a_second >= SUDDEN_LOAD.max(2 * self.load) {
             a_second
@@ -322,7 +330,7 @@ impl BatchTimer {
         };
         self.rates = match SPARING_BY_LOAD.iter().rfind(|(load, _)| self.load >= *load) {
             None => IDLE,
-            Some((_, sparing)) if is_congested || load.cpu.is_short() => *sparing,
+            Some((_, sparing)) if cx.now < self.link_full_until || load.cpu.is_short() => *sparing,
             Some((_, sparing)) if self.load < PROMPT_FROM => *sparing,
             Some(_) => PROMPT,
         };

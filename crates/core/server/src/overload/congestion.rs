@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use directory::SiteId;
+use types::Priority;
 
 /// A report crosses a leader's link twice, so less lag than this leaves a near one's wait under 250 ms.
 pub(crate) const MIN_LAG: Duration = Duration::from_millis(75);
@@ -17,27 +18,37 @@ const ROUND_TRIPS: u32 = 4;
 /// So no timeout grows by more than 8 s, whatever neighbours say.
 const MAX_LAG: Duration = Duration::from_secs(2);
 
-/// The lag that most servers see on most of their links.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Congestion(Duration);
+pub(crate) struct Congestion {
+    /// The lag that most servers see on most of their links.
+    lag: Duration,
+    /// And that this one does.
+    own_lag: Duration,
+}
 
 impl Congestion {
-    pub fn among(neighbours: impl Iterator<Item = (SiteId, Duration)>) -> Self {
-        Self(reached_by_most(neighbours).min(MAX_LAG))
+    pub fn among(neighbours: impl Iterator<Item = (SiteId, Duration)>, own_lag: Duration) -> Self {
+        let lag = reached_by_most(neighbours).min(MAX_LAG);
+        Self { lag, own_lag }
+    }
+
+    /// Whether even the last class of bulk would give way, on this server's link or on most. Bytes are then not free.
+    pub fn is_link_full(self) -> bool {
+        self.lag.max(self.own_lag) > Priority::Copies.target()
     }
 
     pub fn lag(self) -> Duration {
-        self.0
+        self.lag
     }
 
     /// What to add to a timeout that waits for a peer.
     pub fn allowance(self) -> Duration {
-        self.0 * ROUND_TRIPS
+        self.lag * ROUND_TRIPS
     }
 
     /// Whether the usual link lags enough to be called slow.
     pub fn is_severe(self) -> bool {
-        self.0 > MIN_LAG
+        self.lag > MIN_LAG
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use types::{BULK_LAG, CATCHING_UP_LAG, Credit};
+use types::{BULK_LAG, CATCHING_UP_LAG, Credit, Priority};
 use wire::{MAX_DATAGRAM_BYTES, SessionId, ShortSeq};
 
 use super::Waitlist;
@@ -17,6 +17,8 @@ use super::Waitlist;
 const FLIGHT_PACKETS: usize = 128;
 /// What the queue holds for each of its places, besides one whole flight.
 const PACKETS_A_PLACE: usize = 8;
+/// So many may queue while the path does not lag. One that was sent away would come back to find it idle.
+const VEHICLES_ON_A_PROMPT_PATH: usize = 8;
 
 /// By now a vehicle would send its packets again, so it is better told to wait.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
@@ -42,15 +44,14 @@ pub(crate) struct Terms {
 impl Terms {
     /// After a failover many come at once, and a refusal would cost them far longer than the queue does.
     pub const CATCHING_UP: Self = Self {
-        target: CATCHING_UP_LAG,
+        target: Priority::CatchingUp.target(),
         reported_target: CATCHING_UP_LAG,
         fresh_bytes_a_byte: 2,
         places: (1024, 4.0),
     };
     /// The queue is shorter than a vehicle's timeout.
     pub const BACKLOG: Self = Self {
-        // A round trip meets several queues and may just miss a batch, so it lags while the links still have room.
-        target: Duration::from_millis(BULK_LAG.as_millis() as u64 * 3 / 2),
+        target: Priority::Backlogs.target(),
         reported_target: BULK_LAG,
         fresh_bytes_a_byte: 32,
         places: (2, 0.5),
@@ -134,7 +135,10 @@ impl Gate {
         let (spare, for_a_packet) = self.terms.places;
         let credit_packets = self.credit.limit() / MAX_DATAGRAM_BYTES;
         let places = spare + (credit_packets as f32 * for_a_packet) as usize;
-        match continues {
+        // Credit that is still growing says nothing of the path's room, and one flight would take all its places.
+        let is_lagging =
+            (self.credit.lag_since(Duration::ZERO)).is_some_and(|it| it > self.terms.target);
+        match continues || !is_lagging && self.queues.len() < VEHICLES_ON_A_PROMPT_PATH {
             true => self.packets < places * PACKETS_A_PLACE + FLIGHT_PACKETS,
             false => self.packets < places,
         }
@@ -259,7 +263,9 @@ mod tests {
 
     #[test]
     fn a_queue_that_has_no_room_for_another_vehicle_goes_on_serving_its_own() {
-        let gate = gate_with(&[1; 20]);
+        let mut gate = gate_with(&[1; 20]);
+        assert!(gate.has_room(false, Duration::ZERO));
+        gate.on_answer(Duration::ZERO, CATCHING_UP_LAG, BULK_LAG);
         assert!(gate.has_room(true, Duration::ZERO) && !gate.has_room(false, Duration::ZERO));
         assert!(!gate.has_room(true, LONGEST_WAIT));
     }

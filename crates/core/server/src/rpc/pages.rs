@@ -3,7 +3,7 @@
 //! Only its sender knows a page's size before it is on the link, so that is where it waits. It goes in parts, each as
 //! long as the credit that is left, and its reader is told meanwhile that it is coming. A page that has been begun is
 //! finished. One that cannot be begun in time becomes a refusal, and while pages wait, no more like them are made.
-//! Pages for other sites also wait for room on the [`Uplink`], and take it in the order in which they came.
+//! Pages for other sites also wait for room on the [`Uplink`], and take it by [`Priority`] and then oldest first.
 //! Small answers go at once until they are many. The rest then have a flow of their own, so that no page is ahead of them.
 //!
 //! The receipt for a part is the answer to a [`Message::WhatTime`] that follows it, since every release echoes those.
@@ -17,9 +17,12 @@ use std::{
 
 use bytes::Bytes;
 use directory::{LogId, ServerId};
-use types::{BULK_LAG, Credit};
+use types::{Credit, Priority};
 
-use super::{frame::FORMATS, uplink::Uplink};
+use super::{
+    frame::FORMATS,
+    uplink::{Uplink, Way},
+};
 use crate::{
     Answer, Found, HistoryRead, QueryKind, ReadMessage, ReadReply, Refusal, Report, VehiclePage,
     context::Context,
@@ -51,10 +54,8 @@ const LEAST_PART_BYTES: usize = 1 << 10;
 const BYTES_AN_ITEM: usize = 24;
 /// While a page has waited this long, reads that would make another of its kind are refused.
 const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
-/// However full the uplink is, so many pages may be begun with a least part. Otherwise all that were waiting would be
-/// refused together, and the link would then idle.
-const BEGUN_AT_ONCE: usize = 3;
-/// A page may wait this long at its holder and again at its leader, and still reach its reader in time.
+/// A page may wait this long at its holder and again at its leader, and still reach its reader in time. One of a burst may
+/// wait twice as long, since a burst seldom fills both links, and credit takes some round trips to grow.
 const MAX_WAIT: Duration = HistoryRead::MAX_TIME_LEFT.checked_div(3).unwrap();
 /// For all peers. More pages are refused.
 const MAX_WAITING_BYTES: usize = 128 << 20;
@@ -64,21 +65,15 @@ const MAX_BYTES_IN_PARTS: usize = 4 * MAX_PAGE_BYTES;
 /// A call to a leader. Its caller repeats it while it waits.
 type Call = (LogId, Origin, u64);
 
-/// Each peer has a flow for either.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Size {
-    Small,
-    Large,
-}
-
 pub(crate) struct Pages {
     me: ServerId,
-    flows: BTreeMap<(ServerId, Size), Flow>,
+    /// Each peer has one for small answers, and one for reads.
+    flows: BTreeMap<Way, Flow>,
     /// What is left of [`SMALL_BURST_BYTES`], and when that last grew.
     allowance: (usize, Duration),
     uplink: Uplink,
     /// The flows that have anything to send, or await a receipt.
-    active: BTreeSet<(ServerId, Size)>,
+    active: BTreeSet<Way>,
     /// Those whose answers are waiting here, or are on their way.
     calls: BTreeSet<Call>,
     waiting_bytes: usize,
@@ -95,8 +90,8 @@ struct Flow {
     unreceipted: VecDeque<Sent>,
     /// Its peer is in another site.
     is_far: bool,
-    /// The least round trip. The credit's base will not do, since a rest may take others' pages for distance.
-    distance: Duration,
+    /// Until then its queue is taken to stand, and to be no burst.
+    refuses_until: Duration,
 }
 
 struct Waiting {
@@ -121,8 +116,6 @@ struct Sent {
     receipt: u64,
     at: Duration,
     bytes: usize,
-    /// See [`Uplink::spend`]. `None` within a site.
-    mark: Option<u64>,
     finished: Vec<Call>,
 }
 
@@ -132,7 +125,7 @@ impl Pages {
             me,
             flows: BTreeMap::new(),
             allowance: (SMALL_BURST_BYTES, Duration::ZERO),
-            uplink: Uplink::default(),
+            uplink: Uplink::new(),
             active: BTreeSet::new(),
             calls: BTreeSet::new(),
             waiting_bytes: 0,
@@ -148,11 +141,11 @@ impl Pages {
         else {
             return Some(message);
         };
-        let size = match bytes {
-            ..=SMALL_BYTES => Size::Small,
-            _ => Size::Large,
+        let class = match bytes {
+            ..=SMALL_BYTES => Priority::SmallAnswers,
+            _ => Priority::Reads,
         };
-        if size == Size::Small && bytes <= self.allowance.0 {
+        if class == Priority::SmallAnswers && bytes <= self.allowance.0 {
             self.allowance.0 -= bytes;
             return Some(message);
         } else if self.waiting_bytes >= MAX_WAITING_BYTES {
@@ -161,13 +154,13 @@ impl Pages {
             return None;
         }
         self.waiting_bytes += bytes;
-        self.active.insert((to, size));
-        let flow = self.flows.entry((to, size)).or_insert_with(|| Flow {
-            credit: Credit::new(BULK_LAG, STEP_BYTES)
+        self.active.insert((to, class));
+        let flow = self.flows.entry((to, class)).or_insert_with(|| Flow {
+            credit: Credit::new(class.target(), STEP_BYTES)
                 .doubling()
                 .beginning_with(SMALL_BYTES),
             is_far: true,
-            distance: Duration::MAX,
+            refuses_until: Duration::ZERO,
             waiting: VecDeque::new(),
             begun: None,
             unreceipted: VecDeque::new(),
@@ -197,7 +190,7 @@ impl Pages {
         let is_few = reports.end.saturating_sub(reports.start) <= (SMALL_BYTES / 256) as u64;
         let waiting = self
             .flows
-            .get(&(to, Size::Large))
+            .get(&(to, Priority::Reads))
             .filter(|_| !is_few)
             .map(|it| &it.waiting);
         let late = waiting.into_iter().flatten();
@@ -207,22 +200,26 @@ impl Pages {
 
     /// How long to make a page for `to`.
     pub fn page_bytes(&self, to: ServerId) -> usize {
-        let fitting = |limit: usize| (limit * ROUNDS_A_PAGE).max(STEP_BYTES);
-        let flow = self.flows.get(&(to, Size::Large));
-        // A flow's credit says what it could send alone, but its page waits for the others' on the uplink.
-        let share = self.uplink.limit() / (self.active.len() + 1);
-        match flow.map_or(FIRST_PAGE_BYTES, |it| fitting(it.credit.limit())) {
-            _ if to == self.me => MAX_PAGE_BYTES,
-            bytes if flow.is_none_or(|it| it.is_far) => {
-                bytes.min(fitting(share)).min(MAX_PAGE_BYTES)
-            }
-            bytes => bytes.min(MAX_PAGE_BYTES),
+        if to == self.me {
+            return MAX_PAGE_BYTES;
         }
+        let flow = self.flows.get(&(to, Priority::Reads));
+        let mut bytes = flow.map_or(FIRST_PAGE_BYTES, |it| it.credit.limit() * ROUNDS_A_PAGE);
+        if flow.is_none_or(|it| it.is_far) {
+            // A flow's credit says what it could send alone, but its page waits for the others' on the uplink.
+            let begun = (self.active.iter()).filter_map(|way| self.flows[way].begun.as_ref());
+            let ahead =
+                self.waiting_bytes + begun.map(|it| it.encoded.len() - it.sent).sum::<usize>();
+            let all = self.uplink.limit() * ROUNDS_A_PAGE;
+            bytes = (bytes.min(all / (self.active.len() + 1))).min(all.saturating_sub(ahead));
+        }
+        bytes.clamp(STEP_BYTES, MAX_PAGE_BYTES)
     }
 
     /// Sends all that there is credit for. Call it at the end of every turn.
     pub(super) fn send(
         &mut self,
+        probed: impl Fn(ServerId) -> Option<Duration>,
         cx: &Context,
         load: &mut Load,
         mut send: impl FnMut(ServerId, Message),
@@ -235,38 +232,37 @@ impl Pages {
         }
         self.arriving
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
+        self.uplink.on_turn(now);
         let site_of = |id| cx.layout().members.get(&id).map(|it| it.site);
         let mut in_turn = Vec::from_iter(std::mem::take(&mut self.active));
         in_turn.sort_by_key(|way| (way.1, self.flows[way].waiting_since().unwrap_or(now)));
-        let mut begun = (in_turn.iter().filter(|(_, size)| *size == Size::Large))
-            .map(|way| &self.flows[way])
-            .filter(|it| it.is_far && it.is_under_way())
-            .count();
-        for way @ (to, size) in in_turn {
+        for way @ (to, class) in in_turn {
             let mut flow = self.flows.remove(&way).expect("it is active");
             flow.is_far = site_of(to) != site_of(self.me);
             let is_backed_up =
                 (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
-            let may_begin =
-                size == Size::Large && flow.is_far && !flow.is_under_way() && begun < BEGUN_AT_ONCE;
+            let is_untimed = flow.is_far && !self.uplink.knows_distance(to, || probed(to));
             let on_uplink = match flow.is_far {
-                true => (self.uplink.left(now)).max(usize::from(may_begin)),
+                true if is_untimed => 0,
+                true => self.uplink.left(class),
                 false => usize::MAX,
             };
-            let sent = self.send_for(&mut flow, on_uplink, cx, &mut |message| send(to, message));
-            begun += usize::from(may_begin && sent > 0);
+            let send = &mut |message| send(to, message);
+            let sent = self.send_for((way, &mut flow), on_uplink, is_untimed, cx, send);
             // The link has no room for those that wait, and so none for others to pass them.
-            if size == Size::Small && !flow.waiting.is_empty() {
+            if class == Priority::SmallAnswers && !flow.waiting.is_empty() {
                 self.allowance.0 = 0;
             }
             // A reader that keeps up fills no link, and must not be an excuse for a slow server.
-            if is_backed_up {
-                load.bulk_bytes += sent as u64;
+            match is_backed_up {
+                true => load.bulk_bytes += sent as u64,
+                false => load.page_bytes += sent as u64,
             }
             let oldest = flow.unreceipted.front().map(|it| it.at);
             // Its reader has given up.
             if oldest.is_some_and(|at| now >= at + HistoryRead::MAX_TIME_LEFT) {
                 self.give_up(&mut flow);
+                self.uplink.forget(way);
             } else if oldest.is_some() || flow.begun.is_some() || !flow.waiting.is_empty() {
                 self.active.insert(way);
             }
@@ -276,19 +272,16 @@ impl Pages {
 
     fn send_for(
         &mut self,
-        flow: &mut Flow,
+        (way, flow): (Way, &mut Flow),
         on_uplink: usize,
+        is_untimed: bool,
         cx: &Context,
         send: &mut impl FnMut(Message),
     ) -> usize {
         let now = cx.now;
-        // On a long path that has shown no queue, a small answer waits only for credit to grow.
-        let is_growing = flow.is_far && !self.uplink.has_met_a_queue();
-        let is_late = |it: &mut Waiting| match is_growing && it.bytes <= SMALL_BYTES {
-            true => it.has_waited(2 * MAX_WAIT, now),
-            false => it.has_waited(MAX_WAIT, now),
-        };
-        while let Some(late) = flow.waiting.pop_front_if(is_late) {
+        let patience = MAX_WAIT * if now < flow.refuses_until { 1 } else { 2 };
+        while let Some(late) = flow.waiting.pop_front_if(|it| it.has_waited(patience, now)) {
+            flow.refuses_until = now + MAX_WAIT;
             in_place_of(&late.message, StandIn::Refusal).map(&mut *send);
             self.drop_waiting(&late);
         }
@@ -340,7 +333,7 @@ impl Pages {
         let last_asked = flow.unreceipted.back().map(|it| it.at);
         // A flow that waits only for the uplink asks too, in case those that have filled that are never answered.
         let is_due = last_asked.map_or(
-            flow.waiting_since().is_some() && self.uplink.is_stalled(now),
+            flow.waiting_since().is_some() && (is_untimed || self.uplink.is_stalled(now)),
             |at| now >= at + BACKED_UP_AFTER,
         );
         if bytes > 0 || is_due {
@@ -349,11 +342,13 @@ impl Pages {
                 run: receipt,
                 asked_at: now,
             });
+            if flow.is_far {
+                self.uplink.spend(way, receipt, bytes, now);
+            }
             flow.unreceipted.push_back(Sent {
                 receipt,
                 at: now,
                 bytes,
-                mark: flow.is_far.then(|| self.uplink.spend(bytes)),
                 finished,
             });
         }
@@ -382,16 +377,15 @@ impl Pages {
 
     /// Any other number is ignored.
     pub fn on_receipt(&mut self, from: ServerId, receipt: u64, now: Duration) {
-        let mut flows = (self.flows).range_mut((from, Size::Small)..=(from, Size::Large));
-        let Some((place, flow)) = flows.find_map(|(_, flow)| {
+        let mut flows =
+            (self.flows).range_mut((from, Priority::SmallAnswers)..=(from, Priority::Reads));
+        let Some((place, way, flow)) = flows.find_map(|(&way, flow)| {
             let place = (flow.unreceipted).binary_search_by_key(&receipt, |it| it.receipt);
-            Some((place.ok()?, flow))
+            Some((place.ok()?, way, flow))
         }) else {
             return;
         };
-        let Sent {
-            at: sent_at, mark, ..
-        } = flow.unreceipted[place];
+        let sent_at = flow.unreceipted[place].at;
         for sent in flow.unreceipted.drain(..=place) {
             flow.credit.refund(sent.bytes);
             sent.finished
@@ -399,12 +393,8 @@ impl Pages {
                 .for_each(|it| _ = self.calls.remove(it));
         }
         flow.credit.on_answer(sent_at, Duration::ZERO, now);
-        if let Some(mark) = mark {
-            flow.distance = flow.distance.min(now - sent_at);
-            (self.uplink).on_receipt(mark, now - sent_at - flow.distance, now);
-        }
-        if self.uplink.doubts_distances() {
-            (self.flows.values_mut()).for_each(|it| it.distance = Duration::MAX);
+        if flow.is_far {
+            self.uplink.on_receipt(way, receipt, sent_at, now);
         }
     }
 
@@ -427,10 +417,6 @@ impl Pages {
 }
 
 impl Flow {
-    fn is_under_way(&self) -> bool {
-        self.begun.is_some() || self.unreceipted.iter().any(|it| it.bytes > 0)
-    }
-
     /// When the page came that it is to send next.
     fn waiting_since(&self) -> Option<Duration> {
         match &self.begun {

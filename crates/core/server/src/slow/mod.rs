@@ -175,9 +175,22 @@ impl SlowServers {
         }
     }
 
+    /// The least round trip to `server`, or else to a neighbour in its site.
+    pub fn distance_to(&self, server: ServerId, cx: &Context) -> Option<Duration> {
+        let site = cx.layout().members.get(&server)?.site;
+        let timed =
+            (self.links.iter()).filter(|(_, it)| it.site == site && it.distance < Duration::MAX);
+        Some(
+            timed
+                .min_by_key(|(id, it)| (**id != server, it.distance))?
+                .1
+                .distance,
+        )
+    }
+
     pub fn congestion(&self, now: Duration) -> Congestion {
         let said = |link: &Link| Some((link.site, link.its_usual_lag(now)?));
-        Congestion::among(self.links.values().filter_map(said))
+        Congestion::among(self.links.values().filter_map(said), self.usual_lag)
     }
 
     pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
@@ -306,6 +319,7 @@ impl SlowServers {
         let [sent, bulk] =
             [output::bytes_sent(load), load.bulk_bytes].map(|it| it + self.checks.copied_bytes);
         self.output.tick(sent, bulk, is_usual, now);
+        self.output.count_pages(load.page_bytes, is_usual, now);
         let site = cx.layout().members.get(&cx.me).map(|me| me.site);
         for link in self.links.values().filter(|link| Some(link.site) != site) {
             self.output.on_carried(link.empty_at);
@@ -328,7 +342,7 @@ impl SlowServers {
         {
             self.ejection.fail_any_trial(now);
         }
-        let padding = self.ejection.tick(sent, self.output.usual.per_s, cx);
+        let padding = self.ejection.tick(sent, self.output.need(), cx);
         let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
             heard().for_each(|(&to, _)| rpc.send(to, Message::Padding(vec![0; bytes].into())));

@@ -21,6 +21,8 @@ const ACK_BYTES: u64 = 79;
 pub(super) struct Output {
     /// While it is in service and on time, apart from bulk.
     pub usual: Rate,
+    /// The part of that which is pages.
+    pages: Rate,
     /// The bytes that would be queued as of the last tick: its own, and those of another server of its site.
     queued: [f32; 2],
     /// When that was, and all that it had sent by then.
@@ -42,6 +44,7 @@ impl Output {
     pub fn new(now: Duration) -> Self {
         Self {
             usual: Rate::over(USUAL_OVER),
+            pages: Rate::over(USUAL_OVER),
             queued: [0.0; 2],
             ticked: (now, 0),
             grew_at: now,
@@ -60,6 +63,19 @@ impl Output {
             true => self.usual.update(sent.saturating_sub(bulk), now),
             false => self.usual.skip(sent.saturating_sub(bulk), now),
         }
+    }
+
+    /// Call it with each tick.
+    pub fn count_pages(&mut self, bytes: u64, is_usual: bool, now: Duration) {
+        match is_usual {
+            true => self.pages.update(bytes, now),
+            false => self.pages.skip(bytes, now),
+        }
+    }
+
+    /// What its link must carry in a second. Pages give way on a narrower one, and padding in their place would not.
+    pub fn need(&self) -> f32 {
+        (self.usual.per_s - self.pages.per_s).max(0.0)
     }
 
     /// Its own bytes and another's, once it has `sent` so many in all. A tick's usual output is no queue.

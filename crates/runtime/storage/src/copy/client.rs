@@ -9,7 +9,7 @@ use std::{
 
 use directory::ServerId;
 use host::{sync::Mutex, time::Instant};
-use types::{BULK_LAG, Credit, Purpose};
+use types::{Credit, Priority, Purpose};
 
 use super::{
     CheckpointLimit, CopyError, Dial, MAX_RANGE_BYTES, Reply, Request, Stream, counted::Counted,
@@ -24,8 +24,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const STEP_BYTES: usize = 16 << 10;
 /// Credit is spent in about this many requests, so that the link is busy while each is answered.
 const REQUESTS_IN_FLIGHT: usize = 4;
-/// Half of other bulk's, so that a follower's log and the vehicles' backlogs go first.
-const COPY_LAG: Duration = BULK_LAG.checked_div(2).unwrap();
 
 pub struct Peers {
     dial: Dial,
@@ -158,7 +156,7 @@ impl Peers {
     }
 
     fn with_credit<T>(&self, peer: ServerId, act: impl FnOnce(&mut Credit) -> T) -> T {
-        let new = || Credit::new(COPY_LAG, STEP_BYTES);
+        let new = || Credit::new(Priority::Copies.target(), STEP_BYTES);
         act(lock(&self.credits).entry(peer).or_insert_with(new))
     }
 

@@ -22,12 +22,11 @@ use tokio::{
     net::TcpStream,
     time::{Sleep, sleep},
 };
-use types::{BULK_LAG, Credit};
+use types::{Credit, Priority};
 
 use crate::store::POISONED;
 
-/// As for copies of history, so that logs and reads go first.
-const TARGET: Duration = BULK_LAG.checked_div(2).unwrap();
+const TARGET: Duration = Priority::Copies.target();
 /// The unit of credit. Twice this is about what TCP begins with.
 const STEP_BYTES: usize = 8 << 10;
 /// With fewer on their way, a receiver may delay its ack, and that would pass for lag.
