@@ -12,6 +12,8 @@ use crate::Index;
 
 /// Beyond twice the longest wait of late.
 const SPARE_TICKS: u32 = 2;
+/// Followers may begin their waits a tick apart, and three must give up together.
+const OVERDUE_TICKS: u32 = 2;
 /// What is assumed of a new leader: a far round trip, and a tick until a heartbeat brings the news.
 const UNKNOWN_TICKS: u32 = 3;
 /// The longest wait counts for a tick less after this many commits.
@@ -51,16 +53,18 @@ impl Replica {
         watch.awaited = watch.awaited.or((saved > commit).then_some((saved, 0)));
     }
 
-    /// Our leader, at the one tick at which its next commit becomes overdue. It is not heard until the next, so that a
+    /// Our leader, if its next commit has just become overdue. It is not heard until the next tick, so that a
     /// candidate's log is as long as its voters'.
     pub fn leader_that_has_stalled(
         &mut self,
         has_no_excuse: impl Fn(ServerId) -> bool,
     ) -> Option<ServerId> {
         let (ticks, allowed) = self.commit_watch.wait();
-        let is_overdue = ticks == allowed && !self.has_seen_stalls();
-        let leader = self
-            .leader()
+        // Silence is the failure detector's to judge.
+        let is_overdue = (ticks.checked_sub(allowed)).is_some_and(|over| {
+            over < OVERDUE_TICKS && self.raft.election_timer() <= 1 + over as usize
+        }) && !self.has_seen_stalls();
+        let leader = (self.raft.leader().or(self.doubted_leader()))
             .filter(|it| is_overdue && *it != self.setup.me && has_no_excuse(*it))?;
         self.election.forsake(Some(leader));
         Some(leader)

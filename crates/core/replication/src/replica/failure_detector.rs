@@ -112,8 +112,13 @@ impl Replica {
         self.detector.slack > 0
     }
 
+    pub(super) fn doubted_leader(&self) -> Option<ServerId> {
+        let (leader, term) = self.detector.doubted?;
+        (term == self.term()).then_some(leader)
+    }
+
     pub(super) fn is_in_doubt(&self) -> bool {
-        (self.detector.doubted).is_some_and(|(_, term)| term == self.term())
+        self.doubted_leader().is_some()
     }
 
     /// An append or a heartbeat is about to be taken from `server`.
