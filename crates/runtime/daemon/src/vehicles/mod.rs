@@ -290,7 +290,9 @@ mod tests {
     fn a_server_cannot_reply_while_its_kernel_refuses_all_but_the_answers_to_its_own_probes() {
         let (mut vehicles, _poll) = bind("127.0.0.1:0", None);
         let (asker, server) = (sender("127.0.0.1"), vehicles.socket.local_addr());
-        let reply_to = |vehicles: &mut VehicleSocket, vehicle: &str| {
+        // The first bytes of an ack, and of the replies that need no key.
+        let (ack, hints) = (0xc0, [0x43, 0x46, 0x47, 0x4a]);
+        let reply_to = |vehicles: &mut VehicleSocket, vehicle: &str, kind: u8| {
             let (vehicle, mut replies) = (vehicle.parse().unwrap(), Replies::default());
             replies.push(
                 ReturnPath {
@@ -298,25 +300,29 @@ mod tests {
                     to: server,
                     router: None,
                 },
-                b"ack",
+                &[kind],
             );
             vehicles.send(&mut replies);
         };
 
         let began = clock::now();
         while clock::now() < began + 2 * refusals::LASTING {
-            reply_to(&mut vehicles, "127.0.0.1:0");
+            reply_to(&mut vehicles, "127.0.0.1:0", ack);
             assert!(!vehicles.cannot_reply(), "a forged port counted");
+            for hint in hints {
+                reply_to(&mut vehicles, "127.255.255.255:9", hint);
+                assert!(!vehicles.cannot_reply(), "a reply to junk counted");
+            }
         }
         while !vehicles.cannot_reply() {
             assert!(clock::now() < began + TIMEOUT, "it took no notice");
-            reply_to(&mut vehicles, "127.255.255.255:9");
+            reply_to(&mut vehicles, "127.255.255.255:9", ack);
             asker.send_to(&QUESTION, server).unwrap();
             wait_and_turn(&mut vehicles, true);
             assert_eq!(answer(&asker).0, b"healthy");
         }
 
-        reply_to(&mut vehicles, &asker.local_addr().unwrap().to_string());
+        reply_to(&mut vehicles, &asker.local_addr().unwrap().to_string(), ack);
         assert!(!vehicles.cannot_reply());
     }
 

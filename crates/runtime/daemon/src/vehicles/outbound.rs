@@ -13,7 +13,7 @@ use udp::{Outgoing, Sent, proxy::Header};
 use super::{
     WORTH_A_THREAD,
     helper::Helper,
-    refusals::{Outcome, Refusals, Reply, family_of},
+    refusals::{Outcome, Refusals, Reply, family_of, is_to_a_vehicle},
 };
 use crate::clock;
 
@@ -90,8 +90,12 @@ impl Outbound {
     }
 
     fn count(&mut self, (sent, outcomes): Report, now: Duration) {
+        let has_any_left = outcomes.iter().any(|it| it.has_any_left);
         for (refusals, outcome) in self.refusals.iter_mut().zip(outcomes) {
             refusals.note(outcome, now);
+            if has_any_left {
+                refusals.note_that_any_left();
+            }
         }
         self.sent.datagrams += sent.datagrams;
         self.sent.dropped += sent.dropped;
@@ -136,8 +140,7 @@ impl Sink {
             .socket
             .send_and_note(&mut self.outgoing, &mut |to, from, bytes| {
                 unrefused[family_of(to)] -= 1;
-                // Anyone can send from this port, which no machine can answer.
-                if to.port() != 0 {
+                if is_to_a_vehicle(to, bytes) {
                     let refused = &mut outcomes[family_of(to)].refused;
                     refused.get_or_insert_with(|| Reply {
                         to,

@@ -1,13 +1,17 @@
 //! Whether the kernel refuses every reply to vehicles, as it does when the machine has lost its route to them.
 //!
-//! One reply that leaves is enough to clear an address family, so nobody can put a working server out of the routes by
-//! sending from addresses that cannot be answered. Once routes have left, no vehicle comes to show that the fault is over.
+//! Some addresses cannot be answered even by a working server. So one reply that leaves clears its address family, and
+//! excuses one address in the other, which may be unused. Refused replies to strangers never count.
+//!
+//! Once routes have left, no vehicle comes to show that the fault is over.
 //! So the last refused reply is offered again. To its vehicle that is only a late datagram.
 
 use std::{
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
+
+use wire::Kind;
 
 /// A route that is being replaced is missing for less than this.
 pub const LASTING: Duration = Duration::from_millis(100);
@@ -38,6 +42,13 @@ struct Run {
     last_at: Duration,
     last: Reply,
     retry_at: Duration,
+    has_several_addresses: bool,
+    has_other_family_left: bool,
+}
+
+/// Whether its refusal counts. Anyone can ask for the other kinds of reply, or send from port 0, which cannot be answered.
+pub fn is_to_a_vehicle(to: SocketAddr, reply: &[u8]) -> bool {
+    to.port() != 0 && matches!(Kind::of(reply), Ok(Kind::Ack | Kind::Mail | Kind::Welcome))
 }
 
 /// The index of its family: IPv4, and then IPv6.
@@ -50,12 +61,23 @@ impl Refusals {
         if outcome.has_any_left {
             self.0 = None;
         } else if let Some(last) = outcome.refused {
+            let run = self.0.as_ref();
             self.0 = Some(Run {
-                first_at: self.0.as_ref().map_or(now, |it| it.first_at),
+                first_at: run.map_or(now, |it| it.first_at),
                 last_at: now,
-                last,
                 retry_at: now + RETRY_EVERY,
+                has_several_addresses: run
+                    .is_some_and(|it| it.has_several_addresses || it.last.to.ip() != last.to.ip()),
+                has_other_family_left: run.is_some_and(|it| it.has_other_family_left),
+                last,
             });
+        }
+    }
+
+    /// Call it after [`Self::note`], if a reply of any family has left.
+    pub fn note_that_any_left(&mut self) {
+        if let Some(run) = &mut self.0 {
+            run.has_other_family_left = true;
         }
     }
 
@@ -71,7 +93,10 @@ impl Refusals {
     }
 
     pub fn are_total(&self) -> bool {
-        (self.0.as_ref()).is_some_and(|it| it.last_at >= it.first_at + LASTING)
+        self.0.as_ref().is_some_and(|it| {
+            it.last_at >= it.first_at + LASTING
+                && (it.has_several_addresses || !it.has_other_family_left)
+        })
     }
 }
 
@@ -80,20 +105,24 @@ mod tests {
     use super::*;
 
     /// Each character is a step: `x` is a batch that is wholly refused, `m` one that partly leaves, and `o` a step in which
-    /// the kernel would take a retry. Returns an `X` for each step after which it cannot reply.
+    /// the kernel would take a retry. `y` is like `x`, to another address, and at `f` a reply of the other family leaves.
+    /// Returns an `X` for each step after which it cannot reply.
     fn verdicts(step: Duration, steps: &str) -> String {
         let mut refusals = Refusals::default();
         let judge = |(nth, what)| {
             let reply = Reply {
-                to: ([127, 0, 0, 1], 9).into(),
+                to: ([127, 0, 0, 1 + u8::from(what == 'y')], 9).into(),
                 from: None,
                 bytes: Vec::new(),
             };
             let outcome = Outcome {
                 has_any_left: what == 'm',
-                refused: matches!(what, 'x' | 'm').then_some(reply),
+                refused: matches!(what, 'x' | 'y' | 'm').then_some(reply),
             };
             refusals.note(outcome, step * nth);
+            if what == 'f' {
+                refusals.note_that_any_left();
+            }
             refusals.retry(step * nth, |_| what == 'o');
             if refusals.are_total() { 'X' } else { '.' }
         };
@@ -104,6 +133,12 @@ mod tests {
     fn refusals_count_only_if_they_last_and_no_reply_leaves() {
         assert_eq!(verdicts(LASTING / 2, "xxmxxmmmxxxxm"), "..........XX.");
         assert_eq!(verdicts(RETRY_EVERY, "x....o"), "......");
+    }
+
+    #[test]
+    fn while_the_other_family_is_served_it_takes_more_than_one_address() {
+        assert_eq!(verdicts(LASTING, "xfxxfxyfxm"), "......XXX.");
+        assert_eq!(verdicts(LASTING, "xxfx"), ".X..");
     }
 
     #[test]
