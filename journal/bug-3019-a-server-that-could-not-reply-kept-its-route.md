@@ -17,6 +17,8 @@ We chose each part by argument, and measured none of the alternatives.
 | What if only that one address is unreachable | | The verdict lapses five minutes after the last refusal of a fresh reply |
 | Whether the cap on slow servers applies | It would keep servers in the routes that serve nobody | It does not |
 
+[Bug 3320](bug-3320-junk-put-a-server-out-of-the-routes.md) narrowed which refusals count.
+
 **Not covered.** Replies that leave the machine and are then lost, a full send buffer, and a fault that spares some vehicles of the family. Vehicles that change their path get round those.
 
 **Tests.** `hosts/server_that_cannot_reply_stays_healthy.py`, and those in `daemon/src/vehicles`.

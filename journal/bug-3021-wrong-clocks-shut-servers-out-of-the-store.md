@@ -19,4 +19,10 @@ A refused request had no effect, so this is safe for the writes that are never r
 **Costs and limits.** Whoever can forge the store's answers can get a request signed for a later date, and send it then. That takes a plain `http` endpoint, or the store itself.
 A clock that is outside the validity of the store's certificate still fails in TLS, and the library renews a role's keys by the machine's clock. It has not run against a real S3.
 
+**On a real MinIO,** with versioning and the guide's policy, servers ran 25 minutes slow, three days fast, and each with a clock of its own. The command line ran two hours fast.
+`archive set`, uploads, one of them in four parts, queries and `erase --now` all worked, and no version kept an erased report.
+
+The difference dates nothing but signatures, so a store that tells a false time hurries no expiry. A sweep does compare objects' dates with the machine's clock, and a skew of over 15 minutes no longer stops it.
+That can shorten the hour for which it keeps overtaken uploads and unmatched receipts and vouchers, as it always could in a shared folder. We read that from the code, and did not run it.
+
 **Tests.** `archive/wrong_clock_shuts_out_the_store.py`, and those in `archive/src/store/clock.rs`.

@@ -55,6 +55,20 @@ The last two rows miss the aim. They wait for the server to judge itself cut off
 | 20 busy loops on the one core of the server, the announcer and BIRD | None |
 | Freezing all three for 150 ms in each 500 | 0 and 3 |
 
+### When every host stalls
+
+Every server, announcer and BIRD was frozen at once, for 150 ms in each 5 s. Each row is one run of 60 s.
+
+| The routers' BFD interval | The carrier had no route for |
+|---|---|
+| 30 ms | 51 s |
+| 300 ms, which was 0.3.0's pace | 0 s |
+| 300 ms in one site, and 30 in the other two | 0 s, though only that site kept its routes |
+
+So on such hosts the quick pace is far worse than the old one. Stalls that took 3% of the time cost 85%, since BIRD's hold-down doubles and the last resort shares the session.
+The routers choose the pace, so an upgrade alone changes nothing, and the guide says how to choose.
+We did not try a second session without BFD for the last resort. It would end the trade, at the price of a second address for each server and twice the routers' sessions.
+
 ## The stand-in router
 
 With `converge_s = 0` it gives a server up after four probes of 20 ms. That is as long as BFD or a missed beat takes, so we left it. It notices an exit no sooner than a pause, so for a kill the drill is a little pessimistic.
