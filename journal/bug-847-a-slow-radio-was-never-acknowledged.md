@@ -21,7 +21,7 @@ The tests are `a_link_on_which_every_ack_comes_too_late_still_gets_its_reports_a
 The 10 s rule is there because the vehicle cannot know whether a rekey has been kept from it. But a welcome says: its clock has the shard's step and period. If its hello was made after the late answer
 came, and it still names that answer's epoch, then the key was current when the answer came. So the answer is worth as much as one that came in time. This compares epochs, where the rejected design compared positions.
 
-- A late opening ack is kept until such a welcome, and is then taken as any other. That gives renumbering, giving up a lost report, and urgent reports that are in doubt.
+- A late opening ack is kept until such a welcome, and is then taken as any other, [if their positions agree](bug-3300-a-late-ack-chose-the-position.md). That gives renumbering, giving up a lost report, and urgent reports that are in doubt.
 - The inbox copies a late reply's piece to its buffer, but checks no signature, stores nothing and forgets no result until such a welcome. Otherwise it drops all the pieces.
   To trust pieces for their signatures alone was wrong: a forger with an old key could have had a real command rejected as untrusted.
 - That a command waits is only a hint, so it is passed on from any late ack.

@@ -30,7 +30,7 @@ A request follows only a welcome or a Saved ack. A timer of its own was the firs
 The first design let the list's first address become home, and kept the firmware's as a last resort. Two things ended it.
 
 - A thief with the root key and one moment on the path could have kept a vehicle for good. His own address always answers, so the last resort is never tried, and the vehicle never meets the new root.
-  Keeping home first was not enough, though it was believed to be: a packet there draws only a hint, which the thief's ack calls off, and a hello went by the path that last worked. So each handshake now begins at home.
+  Keeping home first was not enough, though it was believed to be: a packet there draws only a hint, which the thief's ack calls off, and a hello went by the path that last worked. So each handshake now begins at home, and [no ack calls it off](bug-3301-a-further-address-kept-a-vehicle.md).
 - A vehicle that is told a private gateway, a proxy or a test's relay would have left it. So a list counts only if it names the address that the vehicle was told.
 
 It also makes storage harmless to lose, so the list is not in the outbox's checkpoint, which it would have nearly doubled. The cost is that home cannot be moved by a list.

@@ -63,4 +63,6 @@ class AddressBook:
         """Rule 4."""
         if datagram[1 : 1 + ECHO_BYTES] == self._echo:
             self._echo = None
-            self.offer(datagram[1 + ECHO_BYTES :], trusted)
+            signed = datagram[1 + ECHO_BYTES :]
+            if int.from_bytes(signed[:4], "big") >= self._named:
+                self.offer(signed, trusted)

@@ -44,6 +44,9 @@ class Steering:
         address = self._order[(self._order.index(self._worked.address) + retries) % count]
         return Way(address, self._ports[(self._worked.port + step) % SOCKETS])
 
+    def has_further(self) -> bool:
+        return len(self._order) > 1
+
     def try_home(self) -> None:
         self._home_at = 0
 

@@ -69,6 +69,12 @@ class Vectors(unittest.TestCase):
         self.assertEqual((book.beside(home), book.beside((home[0], 7101))), ([further], []))
         self.assertIsNone(book.request(key, 4))
 
+    def test_a_list_that_is_older_than_the_welcome_named_is_not_taken(self):
+        book, key = AddressBook(), self.credentials.handshake_key
+        book.on_welcome(1_800_000_002, key)
+        book.on_reply(b"\x4a" + book.request(key, 0)[1:9] + self.vectors["list"][9:], key)
+        self.assertEqual(book.signed, b"")
+
     def test_the_handshake_gives_the_documents_hello_and_keys(self):
         self.assertEqual(self.handshake.hello(), self.vectors["hello"])
         self.assertEqual(self.grant.ticket, self.vectors["ticket"])

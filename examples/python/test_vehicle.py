@@ -52,16 +52,16 @@ class Rules(unittest.TestCase):
         self.answer(first, BUSY_FOR_A_MINUTE, 90)
         self.send(91)
 
-    def test_a_late_opening_ack_renumbers_it_only_if_a_later_welcome_has_the_same_epoch(self):
+    def test_a_late_opening_ack_renumbers_it_only_if_a_later_welcome_has_its_epoch_and_position(self):
         theirs = Position().after(b"another's")
-        for steps_later, is_believed in (0, True), (1, False):
+        for steps_later, welcomed, is_believed in (0, theirs, True), (1, theirs, False), (0, START, False):
             self.setUp(Position().after(b"ours"))
             packet = self.send(0)
             self.answer(packet, saved(theirs), 11)
             with patch("vehicle.Handshake", partial(Handshake, ephemeral_key=b"\x06" * 32)):
                 self.assertEqual(kind_of(self.vehicle.poll(13)), Kind.HELLO)
             epoch = self.grant.clock.epoch._replace(step=packet.epoch.step + steps_later)
-            later = replace(self.grant, clock=self.grant.clock._replace(epoch=epoch))
+            later = replace(self.grant, clock=self.grant.clock._replace(epoch=epoch), position=welcomed)
             with patch("vehicle.Grant.parse", return_value=later):
                 self.vehicle.receive(read_vectors()["welcome"], 24)
             self.assertEqual(self.vehicle.position == theirs, is_believed)
@@ -88,6 +88,15 @@ class Rules(unittest.TestCase):
         for now, address in (50, way.address), (51, 0):
             self.report(now, 0.1)
             self.assertEqual(self.vehicle.way.address, address)
+
+    def test_an_ack_calls_off_a_hints_handshake_only_if_there_is_one_address(self):
+        for addresses in 1, 4:
+            self.settle(addresses)
+            self.vehicle.push(b"x")
+            packet, key_id = self.send(20), read_vectors()["handshake key"][:6]
+            self.vehicle.receive(bytes([Kind.EXPIRED]) + packet.datagram[-8:] + key_id, 20.1)
+            self.answer(packet, saved(packet.end), 20.1)
+            self.assertEqual(self.vehicle.poll(30) is None, addresses == 1)
 
     def test_needless_copies_stop_and_none_follows_a_refusal(self):
         self.settle(addresses=4)

@@ -427,7 +427,7 @@ class Vehicle:
         if ticket.key_id != self._handshake.key_id or packet.epoch != grant.clock.epoch:
             return False
         if isinstance(answer, Position):
-            if ticket.opened_at is not None:
+            if ticket.opened_at is not None or answer != grant.position:
                 return False
             ticket.had_late_ack = False
             self._on_position(answer)
@@ -528,11 +528,15 @@ class Vehicle:
         return saved if ours.after(*islice(self.held, saved), *last) == theirs else None
 
     def _on_expired(self, hint, now):
-        if not self.ticket or len(hint) != EXPIRED_BYTES or self._handshake_due < inf:
+        if not self.ticket or len(hint) != EXPIRED_BYTES:
             return
         packet = next((it for it in self.ticket.remembered if it.datagram[-8:] == hint[1:9]), None)
-        if packet and not self.ticket.key_id.is_after(KeyId.parse(hint[9:])):
+        if not packet or self.ticket.key_id.is_after(KeyId.parse(hint[9:])):
+            return
+        if self._handshake_due == inf:
             self._handshake_due, self._doubted = now + random.uniform(0, BETWEEN_HANDSHAKES_S), packet
+        if self._steering and self._steering.has_further():  # a thief there could forge the ack
+            self._doubted = None
 
     def _on_revoked(self, now):
         self.revoked, self._handshake = True, None

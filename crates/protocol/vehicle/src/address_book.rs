@@ -73,13 +73,16 @@ impl AddressBook {
         event: &Event,
         now: Duration,
     ) -> bool {
-        // The echo comes first, so nobody off the path can have a signature checked, nor anybody more than one a request.
-        if let Ok(Datagram::List { echo, list }) = Datagram::parse(datagram) {
-            return self.echo.take_if(|it| *it == echo).is_some() && self.offer(vehicle, list);
-        }
         let Some((root, serial)) = vehicle.addresses_at_welcome() else {
             return false;
         };
+        // The echo comes first, so nobody off the path can have a signature checked, nor anybody more than one a request.
+        // Someone on it could replay any old list, but cannot alter the welcome.
+        if let Ok(Datagram::List { echo, list }) = Datagram::parse(datagram) {
+            return self.echo.take_if(|it| *it == echo).is_some()
+                && AddressList(*list).serial() >= serial
+                && self.offer(vehicle, list);
+        }
         match event {
             Event::Welcomed { .. } => (self.requests_left, self.not_before_s) = (REQUESTS, 0),
             Event::Acked(Acked {

@@ -128,8 +128,8 @@ impl Handshakes {
         pending.due = now + wait.max(round_trip.slow());
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         pending.may_heed_busy = true;
-        if pending.initiator.is_none() {
-            // A stolen root's list may name an address that always answers, and only a hello can learn of the next root.
+        if pending.silence == Backoff::NONE {
+            // A thief's address may always answer, if only with Busy, and only a hello can learn of the next key.
             steering.try_home();
         }
         if pending.may_answer_cookie {

@@ -24,8 +24,9 @@ impl Authority {
         Ok(self.sign_listed(next, self.plan().listed_addresses()))
     }
 
-    /// What this root says in the place of `theirs`, which an earlier root may have signed. A thief may have chosen
-    /// those addresses, so a stolen root's give way to the plan's.
+    /// What this root says in the place of `theirs`, which an earlier root may have signed. An unknown thief may have
+    /// chosen those addresses, and the plan may be an old one, so it signs only those that both have. A known thief's give
+    /// way to the plan's.
     pub(crate) fn sign_addresses_again(
         &self,
         theirs: Statements,
@@ -35,10 +36,13 @@ impl Authority {
         if theirs.root_number() == self.root_number() {
             return theirs.addresses;
         }
-        let listed = match is_stolen {
-            true => self.plan().listed_addresses(),
-            false => Vec::from_iter(published.addresses().map(|it| (it.0, it.1.clone()))),
-        };
+        let mut listed = self.plan().listed_addresses();
+        if !is_stolen {
+            listed.retain_mut(|(address, sites)| {
+                let theirs = published.addresses().find(|it| it.0 == *address);
+                theirs.inspect(|it| sites.clone_from(it.1)).is_some()
+            });
+        }
         // Serials are compared only under one root, so a thief cannot use them up.
         Some(Box::new(self.sign_listed(NonZeroU32::MIN, listed)))
     }

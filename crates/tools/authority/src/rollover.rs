@@ -173,7 +173,6 @@ impl Authority {
         let (mut statements, foreign) = records.sign_again(self, survey, is_stolen);
         let theirs = orders::rollover::surveyed(self, survey);
         statements.addresses = self.sign_addresses_again(theirs, is_stolen);
-        self.note_addresses(statements.address_list())?;
         Ok((statements, foreign))
     }
 

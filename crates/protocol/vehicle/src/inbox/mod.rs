@@ -226,7 +226,7 @@ impl<S: InboxStore> Inbox<S> {
             }
             Ok(Datagram::Expired { echo, key }) => {
                 let asked = self.exchange.asked().find(|it| it.echo == echo);
-                asked.inspect(|it| vehicle.on_mail_expired(&it.header, key, now, rng));
+                vehicle.on_hint(asked.map(|it| it.header.packet_number), key, now, rng);
                 Ok(asked.is_some())
             }
             _ => Ok(false),

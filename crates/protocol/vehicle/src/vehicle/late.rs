@@ -4,8 +4,8 @@
 //! forge it, so that erases the reports. The vehicle goes on under its old ticket, and the new one is never used.
 //!
 //! A welcome fences nothing off, so by itself it can neither renumber reports nor give up a lost one. But it names the
-//! shard's epoch. If that is still the late answer's, no rekey had replaced its key when it came, and so it is worth as
-//! much as one that came in time.
+//! shard's epoch. If that is still the late answer's, no rekey had replaced its key when it came, and so it can say that
+//! the welcome's position is final.
 
 use core::time::Duration;
 
@@ -132,13 +132,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             return Ok(None);
         };
         keys.advance(grant.clock, now);
-        let opening_position = match late.outcome {
-            Outcome::Saved { position, .. } if is_opening => Some(position),
-            _ => None,
-        };
-        let opening_position =
-            opening_position.filter(|_| self.bears_out(late.doubt) == Some(true));
-        let position = opening_position.unwrap_or(grant.position);
+        let position = grant.position;
+        // The ack says only that the position is final, so no key that has leaked can choose it.
+        let is_fenced = matches!(late.outcome, Outcome::Saved { position: it, .. } if it == position)
+            && self.bears_out(late.doubt) == Some(true);
         let outcome = Outcome::Saved {
             position,
             saved_now: 0,
@@ -147,7 +144,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if late.waiting != Waiting::default() {
             acked.extras = kept(late.waiting.to_extras());
         }
-        if is_opening && opening_position.is_none() {
+        if is_opening && !is_fenced {
             if !self.open_on_welcome(grant, &mut acked, now)? {
                 return Ok(None);
             }

@@ -6,7 +6,7 @@ use core::time::Duration;
 
 use rand::CryptoRng;
 use wire::{
-    Ack, Buffer, Expected, Extra, ExtrasBuf, Header, KeyId, MAX_EXTRAS_BYTES, MailRequest, Outcome,
+    Ack, Buffer, Expected, Extra, ExtrasBuf, Header, MAX_EXTRAS_BYTES, MailRequest, Outcome,
     PacketWriter, PrivateKey, SignedHandshakeKey,
 };
 
@@ -103,19 +103,5 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             _ => return keys.epoch(now) != packet.epoch,
         }
         true
-    }
-
-    /// As for any other packet's hint.
-    pub(crate) fn on_mail_expired(
-        &mut self,
-        packet: &Header,
-        key: KeyId,
-        now: Duration,
-        rng: &mut impl CryptoRng,
-    ) {
-        if (self.keys.as_ref()).is_some_and(|it| !it.handshake_key().is_after(key)) {
-            let at = now + self.flight.round_trip().mean() + up_to(HANDSHAKE_SPREAD, rng);
-            self.handshakes.request_on_hint(at, packet.packet_number);
-        }
     }
 }

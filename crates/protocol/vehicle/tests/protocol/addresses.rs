@@ -2,10 +2,13 @@
 
 use std::{net::SocketAddr, num::NonZeroU32};
 
-use wire::{AddressList, Datagram, RootKey};
-use wrenfield_vehicle::{AddressBook, Paths, Ports, Sent};
+use wire::{AddressList, Datagram, Extras, RootKey};
+use wrenfield_vehicle::{AddressBook, Event, Paths, Ports, Sent};
 
-use crate::world::{HOUR, World, secs};
+use crate::{
+    leaked_keys::ack,
+    world::{HOUR, World, ms, secs},
+};
 
 const HOME: &str = "192.0.2.1:7100";
 const OURS: [&str; 3] = [HOME, "192.0.2.65:7100", "192.0.2.129:7100"];
@@ -122,9 +125,12 @@ fn a_stolen_server_can_neither_forge_a_list_nor_alter_one_nor_bring_an_old_one_b
     tracker.meet(&ours);
 
     for list in others.iter().chain([&old]) {
-        tracker.world.group.addresses = u32::MAX;
-        tracker.world.reboot();
-        tracker.report(Some(list));
+        for named in [list.serial(), u32::MAX] {
+            tracker.world.group.addresses = named;
+            tracker.world.reboot();
+            tracker.report(Some(list));
+        }
+        assert!(!tracker.book.offer(&tracker.world.vehicle, &list.0));
     }
     for bit in 0..8 * AddressList::BYTES {
         let mut altered = later.0;
@@ -202,4 +208,70 @@ fn each_handshake_begins_at_home_however_well_a_further_address_answers() {
     let hello = world.sent.iter().find(|it| it.what == Sent::Hello);
     assert_eq!(hello.unwrap().path.address, 0);
     world.assert_all_saved_once();
+}
+
+/// Bug 3302.
+#[test]
+fn someone_on_the_path_cannot_pass_an_old_list_off_as_the_one_that_a_welcome_named() {
+    let mut tracker = Tracker::new();
+    let root = &tracker.world.group.root;
+    let (old, later) = (signed(root, 4, &THIEFS), signed(root, 6, &OURS));
+    tracker.world.group.addresses = 5;
+
+    tracker.report(Some(&old));
+    assert_eq!(tracker.book.list(), None);
+    tracker.report(Some(&later));
+    assert_eq!(tracker.book.list(), Some(&later));
+}
+
+/// Bug 3301.
+#[test]
+fn a_removed_server_at_a_further_address_cannot_call_off_the_handshake_that_home_asks_for() {
+    // A copy tells the thief all that he needs to answer its first try too.
+    for address in [1, 0] {
+        let mut world = World::connected(1, HOUR).with_paths(Paths::new(2, Ports::Fixed));
+        world.report_every(secs(5), 8);
+        world.group.rekey_fresh(world.now);
+        world.link.is_dead = Some(|path| path.address != 0);
+        world.push(100);
+        while world.sent.last().unwrap().path.address == 0 {
+            world.run_for(ms(1));
+        }
+
+        let answered = world.sent.iter().rfind(|it| it.path.address == address);
+        let Sent::Packet { header, expected } = answered.unwrap().what else {
+            panic!("it sent a hello")
+        };
+        let key = world.vehicle.ack_key(&header).unwrap();
+        let forged = ack(expected, None, &Extras::default(), &key);
+        // The world would fail the test if it saw this taken.
+        let taken = (world.vehicle).handle_datagram(world.now, &mut world.rng, &forged);
+        assert!(matches!(taken, Ok(Event::Acked(_))));
+        world.run_for(secs(1));
+
+        let is_welcome = |it: &Event| matches!(it, Event::Welcomed { .. });
+        assert!(world.events.iter().any(is_welcome), "{address}");
+    }
+}
+
+/// Bug 3301.
+#[test]
+fn a_further_address_cannot_keep_a_handshake_from_home_by_refusing_it() {
+    let mut world = World::connected(1, HOUR).with_paths(Paths::new(2, Ports::Fixed));
+    world.link.is_dead = Some(|path| path.address == 0);
+    world.report_every(secs(5), 3);
+    world.push(100);
+    world.transmit();
+    let echo = wire::Tag(*world.sent.last().unwrap().bytes.last_chunk().unwrap());
+    world.deliver(&wire::Reply::expired(echo, world.group.key_id()));
+    world.drain();
+    world.group.busy_ms = Some(5000);
+    world.run_for(secs(2));
+    assert!(world.events.contains(&Event::Deferred));
+
+    world.group.busy_ms = None;
+    world.sent.clear();
+    world.report_every(secs(10), 1);
+    let hello = world.sent.iter().find(|it| it.what == Sent::Hello);
+    assert_eq!(hello.unwrap().path.address, 0);
 }

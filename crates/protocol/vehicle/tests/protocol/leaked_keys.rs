@@ -1,7 +1,8 @@
 //! What someone on the path can do with the keys of one epoch, and for how long.
 
 use wire::{
-    Ack, AckNonce, Clock, Datagram, Expected, Extras, Header, Outcome, Prefix, Reply, Secret,
+    Ack, AckNonce, Clock, Datagram, Expected, Extras, Header, Outcome, Position, Prefix, Reply,
+    Secret,
 };
 use wrenfield_vehicle::{Event, Ignored, Outbox, Sent};
 
@@ -263,23 +264,46 @@ fn a_vehicle_is_renumbered_on_a_link_whose_acks_all_come_too_late() {
     assert_eq!(world.acks().filter(|it| it.renumbered.is_some()).count(), 1);
 }
 
+/// Lets a rebooted vehicle have its welcome, and keeps its opening packet from the group.
+fn intercept_opening(world: &mut World) -> (Expected, Secret) {
+    world.link = Link::default();
+    world.run_for(ms(99));
+    world.link = Link::DOWN;
+    world.run_for(ms(2));
+    let (header, opening) = world.vehicle.remembered().last().unwrap();
+    assert_eq!(opening.reports, 0);
+    (opening, world.vehicle.ack_key(&header).unwrap())
+}
+
+fn opening_ack(opening: Expected, position: Position, key: &Secret) -> Reply {
+    let ack = Ack {
+        packet_number: opening.packet_number,
+        outcome: Outcome::Saved {
+            position,
+            saved_now: 0,
+        },
+        clock: None,
+    };
+    ack.seal(1, key, NONCE)
+}
+
+fn welcome_to_its_next_hello(world: &mut World) -> Reply {
+    world.sent.clear();
+    world.run_for(secs(4));
+    let hello = world.sent.iter().find(|it| it.what == Sent::Hello).unwrap();
+    world.group.receive(&hello.bytes, world.now).remove(0)
+}
+
 #[test]
 fn a_late_opening_ack_is_believed_only_if_a_later_welcome_shows_that_its_key_had_not_been_replaced()
 {
     for (has_rekeyed, is_welcome_older) in [(false, false), (true, false), (true, true)] {
-        let mut world = World::new(1, HOUR);
+        let mut world = World::connected(1, HOUR);
+        let position = Position::default().after(b"another's");
+        world.group.session.position = position;
+        world.reboot();
         world.push(100);
-        world.run_for(ms(99));
-        world.link = Link::DOWN;
-        world.run_for(ms(2));
-        let (header, opening) = world.vehicle.remembered().last().unwrap();
-        let leaked = world.vehicle.ack_key(&header).unwrap();
-        let welcome_to_its_next_hello = |world: &mut World| {
-            world.sent.clear();
-            world.run_for(secs(4));
-            let hello = world.sent.iter().find(|it| it.what == Sent::Hello).unwrap();
-            world.group.receive(&hello.bytes, world.now).remove(0)
-        };
+        let (opening, leaked) = intercept_opening(&mut world);
         let older = is_welcome_older.then(|| {
             let echo = world.sent.last().unwrap().bytes.last_chunk().unwrap();
             let key = world.group.enroll().handshake_key.id();
@@ -291,20 +315,29 @@ fn a_late_opening_ack_is_believed_only_if_a_later_welcome_shows_that_its_key_had
         }
         world.run_for(secs(11));
 
-        let position = wire::Position::default().after(b"forged");
-        let forged = Ack {
-            packet_number: opening.packet_number,
-            outcome: Outcome::Saved {
-                position,
-                saved_now: 0,
-            },
-            clock: None,
-        };
-        world.deliver(&forged.seal(1, &leaked, NONCE));
+        world.deliver(&opening_ack(opening, position, &leaked));
         let welcome = older.unwrap_or_else(|| welcome_to_its_next_hello(&mut world));
         world.deliver(&welcome);
 
         let is_believed = world.vehicle.outbox().position() == Some(position);
         assert_eq!(is_believed, !has_rekeyed);
     }
+}
+
+/// Bug 3300.
+#[test]
+fn a_late_opening_ack_erases_nothing_that_the_welcome_lacks_though_its_key_is_current() {
+    let mut world = World::connected(1, HOUR);
+    let (_, unsaved) = intercept_packet(&mut world);
+    world.reboot();
+    world.vehicle.declare(5);
+    let (opening, leaked) = intercept_opening(&mut world);
+    world.run_for(secs(30));
+
+    world.deliver(&opening_ack(opening, unsaved.end, &leaked));
+    let welcome = welcome_to_its_next_hello(&mut world);
+    world.deliver(&welcome);
+
+    world.link = Link::default();
+    world.assert_all_saved_once();
 }

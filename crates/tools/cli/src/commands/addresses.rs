@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use authority::{AtomicFile, Paths, Plan};
+use authority::{AtomicFile, Paths};
 use directory::{GroupVersion, Published};
 use wire::{AddressList, Datagram, MAX_DATAGRAM_BYTES};
 
@@ -92,13 +92,13 @@ impl Addresses {
     }
 }
 
-/// For a command that signs the group's list again, which a thief may have chosen.
-pub fn unplanned(published: Option<&Published>, plan: &Plan) -> Option<String> {
-    let planned = plan.listed_addresses();
-    let strangers = not_among(published, &planned);
+/// For a command that signs the group's list again, and leaves out what a thief may have chosen.
+pub fn left_out(before: Option<&Published>, after: Option<&Published>) -> Option<String> {
+    let strangers = not_among(before, &Vec::from_iter(after?.addresses()));
     (!strangers.is_empty()).then(|| {
         format!(
-            "the root sends vehicles to {}, which the plan here lacks; if you did not choose that, run `wrenfield addresses publish`",
+            "vehicles stop using {}, which the plan here lacks; if you chose that, bring the plan up to date with \
+             `wrenfield init --update`, and run `wrenfield addresses publish`",
             text::list(strangers)
         )
     })
@@ -145,7 +145,8 @@ fn publish(target: &Target, consent: &Consent, paths: &Paths) -> anyhow::Result<
 
 fn probe(file: &Path) -> anyhow::Result<()> {
     let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let list = bytes.try_into().ok().map(AddressList).with_context(|| {
+    let list = bytes.try_into().ok().map(AddressList);
+    let list = list.filter(|it| it.serial() != 0).with_context(|| {
         format!(
             "{} is not a list of addresses; `wrenfield addresses save` writes one",
             file.display()

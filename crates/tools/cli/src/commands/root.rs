@@ -361,12 +361,17 @@ impl Roll {
         {
             println!("{allowed}");
         }
-        if let Some(unplanned) = super::addresses::unplanned(signed.published(), authority.plan()) {
-            println!("{unplanned}");
+        let before = survey.latest().signed.published();
+        if let Some(left_out) = super::addresses::left_out(before, signed.published()) {
+            println!("{left_out}");
         }
         authority.note_credentials(&signed.credentials)?;
         authority.note_prefixes(&signed.prefixes)?;
-        rekey_fresh_at(authority, group, survey, (signed, surveyed), cut_off)
+        let list = signed.address_list().cloned();
+        let series = rekey_fresh_at(authority, group, survey, (signed, surveyed), cut_off)?;
+        // Not before, since another try may sign other addresses under the same serial.
+        authority.note_addresses(list.as_ref())?;
+        Ok(series)
     }
 
     /// Returns the group's records that were not made here, and the servers that those may have cut off.

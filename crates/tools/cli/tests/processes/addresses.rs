@@ -60,6 +60,8 @@ fn vehicles_follow_the_roots_list_through_a_change_a_theft_and_a_restore() {
     let first = list_in(&group, "van/addresses.bin");
     let probed = group.run("addresses probe van/addresses.bin");
     assert_eq!(probed.matches("answers\n").count(), 4);
+    fs::write(group.path("zeros"), [0; AddressList::BYTES]).unwrap();
+    assert_mentions(&group.refuse("addresses probe zeros"), &["not a list"]);
 
     change_plan(&group, "wrenfield-group", addresses(&first)[3], None);
     assert_mentions(
@@ -104,4 +106,29 @@ fn vehicles_follow_the_roots_list_through_a_change_a_theft_and_a_restore() {
     group.restore("--to new-lake --revoked /dev/null");
     let restored = fetched(&group);
     assert!(restored.serial() > cured.serial() && addresses(&restored) == addresses(&cured));
+}
+
+/// Bug 3303.
+#[test]
+fn a_new_root_signs_no_address_that_its_plan_lacks_though_it_is_not_told_of_a_theft() {
+    let group = Group::new();
+    let mut ours = addresses(&list_in(&group, "wrenfield-group/authority/addresses.bin"));
+    group.copy("wrenfield-group", "stolen");
+    change_plan(&group, "stolen", ours.remove(1), Some("127.0.0.1:9"));
+    group.run("--dir stolen addresses publish --yes");
+    group.run("--dir stolen credential issue reader spy");
+    let for_new_vehicles = || {
+        let authority = Authority::open(group.paths.dir()).unwrap();
+        authority.address_list().unwrap()
+    };
+
+    let roll = "root roll wrenfield-group/successor/root-1.key";
+    assert_mentions(&group.refuse(&format!("{roll} --stolen")), &["--yes"]);
+    let after_the_refusal = for_new_vehicles();
+    assert_mentions(&group.run(roll), &["127.0.0.1:9"]);
+
+    group.run("addresses save list");
+    let list = list_in(&group, "list");
+    assert_eq!(addresses(&list), ours);
+    assert_eq!((after_the_refusal, for_new_vehicles()), (None, Some(list)));
 }
