@@ -244,3 +244,34 @@ fn copies_add_under_two_percent_to_the_bytes_of_any_radio_and_do_not_slow_it() {
         assert!(bytes <= 1.02 && wait <= 1.05);
     }
 }
+
+#[test]
+fn answers_that_are_replayed_or_come_late_cost_few_more_packets() {
+    let sent = |seed, one_way, replays| {
+        let mut world = World::connected(seed, HOUR).with_paths(Paths::new(4, Ports::Several));
+        (world.link.loss, world.link.jitter) = (0.05, ms(20));
+        for tick in 0..12_000 {
+            world.link.extra = ms(one_way) * (tick / 3000 % 2);
+            world.group.busy_ms = (tick % 1000 < 10).then_some(100);
+            if tick % 100 == 0 {
+                world.push(100);
+            }
+            world.run_for(ms(50));
+            let heard = world.received.len();
+            for nth in heard.saturating_sub(replays)..heard {
+                world.deliver(&world.received[nth].clone());
+            }
+            world.received.truncate(heard);
+        }
+        world.assert_all_saved_once();
+        world.sent.len()
+    };
+    for one_way in [0, 400, 6000] {
+        let all = |replays| (0..10).map(|it| sent(it, one_way, replays)).sum::<usize>();
+        let (calm, harassed) = (all(0), all(4));
+        assert!(
+            harassed < calm * 3 / 2,
+            "{one_way} ms: {harassed}, for {calm}"
+        );
+    }
+}
