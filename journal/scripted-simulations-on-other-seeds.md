@@ -69,6 +69,16 @@ A model that wrote none of these edits compared each with the test that it repla
 
 After the two edits, the simulated test passed on its seed and on 12 shifts, and the script's five cases that reach that line passed. No bug was planted in this check.
 
+## Another "holds other bytes"
+
+`held_reports::a_cut_off_child_confirms_...` failed so under shift 33,000. No byte was wrong: computed by hand, the server's hash was exactly that of the vehicle's three reports, and the test had expected it to be spoilt.
+
+The world makes a fifth of that vehicle's reports urgent, and on that seed the parent's was. An urgent report goes in a packet of its own. So while the test let the vehicle send its next one, it heard
+the ack of the first, 20 s before anything was given up. It then held only the child's report, which the child rightly confirmed. Our first guess, a welcome that let it erase, was wrong.
+
+The set-up now takes the first seed on which the vehicle still holds both, and fails if there is none. Its usual seed and its assertions are unchanged, and it passes on 12 shifts of 12.
+The earlier edit, which waits for the vehicle's retry, was needed too: without it the child had a later report only if a retry happened to be due.
+
 ## Bounds that are missed
 
 No bound was loosened, and each test keeps its seed. Each expected failure begins at a seed that fails, and goes on through others, so that it outlasts a shift.

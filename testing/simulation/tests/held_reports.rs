@@ -261,9 +261,10 @@ fn a_vehicle_that_has_reported_since_the_split_is_served_while_the_parent_is_cut
     assert_eq!(world.acked(HOLDER), 3);
 }
 
-#[test]
-fn a_cut_off_child_confirms_no_repeat_of_its_parents_report_though_it_has_a_later_one() {
-    let (mut world, child, parent) = split_and_lose(9);
+/// As [`split_and_lose`], and the holder has also missed the ack of a report that the child has saved.
+/// `None` if one of the two was urgent. That goes in a packet of its own, so the vehicle hears an ack between them.
+fn hold_a_report_of_each(seed: u64) -> Option<(World, LogId, LogId)> {
+    let (mut world, child, parent) = split_and_lose(seed);
     // It is backing off, so it must be online until its next retry has been saved.
     let (saved, began) = (world.acked(HOLDER) + 1, world.now());
     world.inflict(Fault::Offline(HOLDER, Duration::ZERO));
@@ -273,6 +274,14 @@ fn a_cut_off_child_confirms_no_repeat_of_its_parents_report_though_it_has_a_late
         world.run_for(Duration::from_millis(1));
     }
     world.inflict(Fault::Offline(HOLDER, PARKED_FOR));
+    (world.held_by(HOLDER) == 2).then_some((world, child, parent))
+}
+
+#[test]
+fn a_cut_off_child_confirms_no_repeat_of_its_parents_report_though_it_has_a_later_one() {
+    let (mut world, child, parent) = (9..20)
+        .find_map(hold_a_report_of_each)
+        .expect("on some seed neither is urgent");
     cut_off(&mut world, parent, child);
     begin_to_give_up(&mut world);
 

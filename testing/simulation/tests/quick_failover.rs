@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use directory::{GroupVersion, LogId, ServerId};
+use server::Start;
 use wrenfield_simulation::{Fault, Shape, SlowNet, World};
 
 const fn ms(ms: u64) -> Duration {
@@ -138,18 +139,21 @@ fn the_nearest_voter_succeeds_and_vehicles_that_lost_only_their_leader_hardly_wa
         let mut world = busy(seed, shape());
         // The last site's neighbour has a higher id than any other voter.
         let vehicle = (0..VEHICLES).max_by_key(|&it| world.initial_voters_of(it)[0]);
-        let [leader, nearest, ..] = world.initial_voters_of(vehicle.unwrap());
+        let [leader, nearest, next, ..] = world.initial_voters_of(vehicle.unwrap());
         for vehicle in 0..VEHICLES {
             if world.route_of(vehicle) == Some(leader) {
                 world.route_to(vehicle, ServerId(3));
             }
         }
         world.run_for(ms(3000));
-        let (began, led) = (world.now(), world.logs_led_by(nearest));
+        let (began, log) = (world.now(), LogId::Shard(world.shard_of(vehicle.unwrap())));
         world.inflict(Fault::CutPower(leader));
         world.run_for(ms(2000));
 
-        by_others += u32::from(world.logs_led_by(nearest) <= led);
+        if !world.leads(nearest, log) {
+            assert!(world.leads(next, log), "seed {seed}");
+            by_others += 1;
+        }
         let waits = world.waits_of_reports_due(began - ms(200)..began + ms(1000));
         longest.extend(waits.into_iter().max());
     }
@@ -157,6 +161,59 @@ fn the_nearest_voter_succeeds_and_vehicles_that_lost_only_their_leader_hardly_wa
     // A voter that has seen more lateness than the next misses its leader later, about once in sixty times.
     assert!(by_others <= 1, "{by_others}");
     assert!(longest.into_iter().all(|it| it <= ms(350)));
+}
+
+/// Storms are too light for leaders to promise much. The world checks each answer against what had been acknowledged when it
+/// was asked for, and each ack against the disks and the keys.
+#[test]
+fn a_leader_that_is_replaced_within_its_lease_gives_no_stale_answer() {
+    // So that the successor's index has lived through flushes.
+    let shape = Shape {
+        flush_bytes: 64 << 10,
+        ..shape()
+    };
+    for (seed, is_paused) in [(0, false), (1, true)] {
+        let mut world = busy(seed, shape.clone());
+        let ([leader, followers @ ..], log) = (voters(&world), shard(&world));
+        let mut vehicles = Vec::from_iter(0..VEHICLES);
+        vehicles.retain(|&it| LogId::Shard(world.shard_of(it)) == log);
+        let (revoked, vehicles) = vehicles.split_last().unwrap();
+        // A third go on asking the old leader.
+        for (nth, &vehicle) in vehicles.iter().enumerate() {
+            world.route_to(vehicle, [leader, followers[0], followers[3]][nth % 3]);
+        }
+        world.inflict(Fault::Partition {
+            from: followers.into(),
+            to: vec![leader],
+            lasts: ms(3000),
+            one_way: false,
+            stalls: true,
+        });
+        let (began, acked) = (world.now(), world.acked(vehicles[1]));
+        if is_paused {
+            world.inflict(Fault::Pause(leader));
+        }
+        world.push_reports(vehicles[1], 1);
+        while world.acked(vehicles[1]) == acked {
+            world.run_for(ms(1));
+            assert!(world.now() < began + ms(800), "its lease is all but over");
+        }
+        world.inflict(Fault::Resume(leader));
+        world.inflict(Fault::Revoke(*revoked));
+        world.inflict(Fault::Rekey);
+
+        // Each goes to any server, so a fifth go to the old leader.
+        for &vehicle in vehicles.iter().cycle().take(150) {
+            for it in [vehicles[1], vehicle] {
+                world.query(world.session_of(it), Start::Last(3));
+            }
+            world.run_for(ms(10));
+        }
+
+        world.run_until_commands_are_done();
+        world.run_until_acked(ms(30_000));
+        world.audit();
+    }
 }
 
 /// The elections in a busy group, over all seeds, while `befall` runs it.
