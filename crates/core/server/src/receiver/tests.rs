@@ -1,6 +1,6 @@
 //! A receiver between one vehicle and a leader that is only a sequence number.
 
-use wire::{Position, Secret, SessionId, Tag};
+use wire::{Epoch, Generation, Position, Secret, SessionId, Tag};
 
 use super::{pending::ToAnswer, *};
 use crate::{Replies, test_group};
@@ -14,6 +14,8 @@ struct Rig {
     forwarded_bytes: usize,
     /// The leader's next sequence number, unless it refuses the vehicle.
     next: Result<u64, Verdict>,
+    /// Of the packets that are sent. The leader takes only the default.
+    key: (Generation, Epoch),
 }
 
 impl Rig {
@@ -35,6 +37,7 @@ impl Rig {
             packets_sent: 0,
             forwarded_bytes: 0,
             next,
+            key: Default::default(),
         }
     }
 
@@ -51,9 +54,9 @@ impl Rig {
         let opened = OpenedPacket {
             to_answer: ToAnswer {
                 session: SessionId(1),
-                generation: Default::default(),
+                generation: self.key.0,
                 first: ShortSeq(first as u16),
-                epoch: Default::default(),
+                epoch: self.key.1,
                 ack_key: Secret::new([0; _]),
                 packet_number: 0,
                 tag: Tag((u128::from(self.packets_sent) * (1 << 64 | 1)).to_le_bytes()),
@@ -95,6 +98,7 @@ impl Rig {
 
     fn judge(&mut self, forwarded: &Forwarded<'_>) -> Verdict {
         let next = match self.next {
+            _ if self.key != Default::default() => return Verdict::Superseded,
             Ok(next) => next,
             Err(refusal) => return refusal,
         };
@@ -141,4 +145,34 @@ fn replays_that_use_up_a_vehicles_allowance_do_not_hold_up_its_backlog() {
     }
 
     assert_eq!(rig.next, Ok(10_000 + 50 * u64::from(REPORTS)));
+}
+
+/// Bug 3350.
+#[test]
+fn packets_under_a_key_that_has_ended_do_not_hold_up_the_vehicles_backlog() {
+    let other_epoch = Epoch {
+        step: 1,
+        ..Epoch::default()
+    };
+    for ended in [
+        (Generation(1), Epoch::default()),
+        (Generation(0), other_epoch),
+    ] {
+        let mut rig = Rig::new(Ok(10_000));
+        let flood = |rig: &mut Rig, packets| {
+            rig.key = ended;
+            (0..packets).for_each(|nth| rig.send(rig.next.unwrap() + nth * u64::from(REPORTS)));
+            rig.key = Default::default();
+        };
+        flood(&mut rig, 2_000);
+
+        for _ in 0..50 {
+            rig.send(rig.next.unwrap());
+            flood(&mut rig, 20);
+        }
+
+        // A few go without their reports, and only ask which is needed.
+        let saved = (rig.next.unwrap() - 10_000) / u64::from(REPORTS);
+        assert!(saved >= 45, "{saved} packets of 50, beside {ended:?}");
+    }
 }

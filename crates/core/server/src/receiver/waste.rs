@@ -5,12 +5,13 @@
 //! without their reports, and still get the leader's own verdict, which says what the session needs next.
 //!
 //! Anyone can replay a vehicle's packets, and so use up its allowance. The packets that have what it needs next have
-//! an allowance of their own, which keeps its backlog moving.
+//! an allowance of their own, which keeps its backlog moving. They must be under the key that the leader last took, or
+//! a tracker that has been replaced could use that up too.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use types::TokenBucket;
-use wire::SessionId;
+use wire::{Epoch, Generation, SessionId};
 
 use super::pending::{Passage, ToAnswer};
 use crate::messages::Verdict;
@@ -23,7 +24,7 @@ const BYTES_A_SECOND: u32 = 32 << 10;
 const BURST: Duration = Duration::from_secs(16);
 /// A flood that has ended is forgotten within this long.
 const MAX_OWED: Duration = Duration::from_secs(60);
-/// About 4 MB. Beyond this, further sessions are not held to an allowance until some have paid.
+/// About 6 MB. Beyond this, further sessions are not held to an allowance until some have paid.
 const MAX_SESSIONS: usize = 65_536;
 
 #[derive(Default)]
@@ -33,9 +34,12 @@ pub(super) struct Waste(BTreeMap<SessionId, Account>);
 struct Account {
     whole: TokenBucket,
     awaited: TokenBucket,
-    /// The low bits of the first report that is neither saved nor awaited, as far as is known here.
-    next: Option<u16>,
+    /// The low bits of the first report that is neither saved nor awaited, as far as is known here, and the key
+    /// of the packet that was told so.
+    next: Option<(u16, Key)>,
 }
+
+type Key = (Generation, Epoch);
 
 impl Waste {
     pub fn passage_of(&mut self, packet: &ToAnswer, now: Duration) -> Passage {
@@ -43,9 +47,11 @@ impl Waste {
         let Some(account) = account.flatten().filter(|it| it.whole.owed(now) > BURST) else {
             return Passage::Whole;
         };
-        let is_in_it = |next: u16| next.wrapping_sub(packet.first.0) < packet.reports.into();
+        let is_in_it = |(next, key): (u16, Key)| {
+            key == key_of(packet) && next.wrapping_sub(packet.first.0) < packet.reports.into()
+        };
         if account.next.is_some_and(is_in_it) && account.awaited.owed(now) <= BURST {
-            account.next = Some(packet.end());
+            account.next = Some((packet.end(), key_of(packet)));
             Passage::Awaited
         } else {
             Passage::Emptied
@@ -80,7 +86,7 @@ impl Waste {
             return;
         };
         if saved == 0 {
-            account.next = next.map(|it| it as u16).or(account.next);
+            account.next = next.map(|it| (it as u16, key_of(packet))).or(account.next);
         }
         let allowance = match passage {
             Passage::Awaited => &mut account.awaited,
@@ -96,6 +102,10 @@ impl Waste {
     pub fn tick(&mut self, now: Duration) {
         (self.0).retain(|_, it| !(it.whole.owed(now) + it.awaited.owed(now)).is_zero());
     }
+}
+
+fn key_of(packet: &ToAnswer) -> Key {
+    (packet.generation, packet.epoch)
 }
 
 fn has_grown(packet: &ToAnswer) -> bool {
