@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use api::{Health, Resource, Rollback, Scrub};
+use api::{Health, Rollback, Scrub};
 use directory::{LogId, REPLICAS, ServerId};
 use health::{Reason, Role, Subject};
 use storage::{CopyProgress, ReplicaStatus};
@@ -227,24 +227,9 @@ impl Overview {
         self.logs_where(|log| subjects.contains(&Subject::Log(log.id)))
     }
 
-    /// A sentence for each resource that limits some of the servers which have this doubt.
     fn about_limits(&self, reason: Reason) -> String {
-        let doubted = self.servers_with(reason);
-        let limits = [
-            (Resource::Cores, "Short of cores"),
-            (Resource::Loop, "Using all of the loop's one core"),
-            (Resource::Replication, "Waiting for links, disks or leaders"),
-            (Resource::Handshakes, "Short of threads for handshakes"),
-        ];
-        let sentence = |(resource, words)| {
-            let limited = self
-                .servers
-                .iter()
-                .filter(|it| it.limited_by == Some(resource));
-            let ids = Vec::from_iter(limited.map(|it| it.id).filter(|it| doubted.contains(it)));
-            (!ids.is_empty()).then(|| format!(" {words}: {}.", text::servers(&ids)))
-        };
-        limits.into_iter().filter_map(sentence).collect()
+        let limits = Vec::from_iter(self.servers.iter().map(|it| (it.id, it.limited_by)));
+        super::limits::about(&limits, &self.servers_with(reason))
     }
 
     pub(super) fn servers_with(&self, reason: Reason) -> Vec<ServerId> {

@@ -14,6 +14,7 @@ mod disks;
 mod erasures;
 mod history;
 mod hosts;
+mod limits;
 mod render;
 mod splits;
 mod upgrade;
