@@ -14,6 +14,7 @@ HERE = Path(__file__).resolve().parent
 sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2] / "examples/python")]
 
 import episodes
+import firmware
 import upgrade
 from forgeries import examine
 from group import BINARY, verdict
@@ -38,6 +39,7 @@ def main():
     # and some exclude others. Turn one on after a change to what it tests.
     # `booted` does nothing without `--restore disks`, which doubles the run. The storms of restores have that fault too.
     # `alike` is off since only unique payloads show which report was lost or moved. The storms have `--alike` too.
+    # `copies` is off since it needs the previous release's source. See journal/promises-with-copies-and-quick-failover.md.
     parser.add_argument(
         "--also",
         nargs="+",
@@ -52,6 +54,7 @@ def main():
             "region",
             "local",
             "alike",
+            "copies",
             *KINDS,
         ],
         default=[],
@@ -83,6 +86,7 @@ def main():
     if options.judge:
         verdict(*examine(options.judge))
     options.first_binary = previous(release=options.upgrade) if options.upgrade else BINARY
+    fleets = firmware.fleets() if "copies" in options.also else [(fleet,)]
     if not os.environ.get("IN_NAMESPACES"):
         os.execvpe(
             "unshare",
@@ -107,7 +111,7 @@ def main():
         os.environ[ALIKE] = "1"
         stage.record("alike")
     for work, *args in [
-        (fleet,),
+        *fleets,
         (senders,),
         (limited_readers,),
         (readers, ["query"] * 5 + ["list", "follow"]),

@@ -663,7 +663,9 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         time.sleep(1)
 
         def drained():
-            if holding := set(json.load(open(f"{self.root}/holding"))) - self.revoked:
+            paths = glob.glob(f"{self.root}/*.holding")
+            assert len(paths) == 1 + ("copies" in self.options.also), paths
+            if holding := {v for path in paths for v in json.load(open(path))} - self.revoked:
                 raise Refused(f"vehicles {sorted(holding)}")
 
         self.must("reports are not acknowledged", drained)

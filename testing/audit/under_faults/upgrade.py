@@ -38,6 +38,7 @@ def pass_to(stage, binary):
     installing(binary, share=0.25)(stage)
     stage.storm(stage.options.seconds, beside=[installing(binary, share=0.55)])
     stage.heal()
+    lose_leaders(stage)
     stage.quieten()
     stage.world.set(loaded=True)
     installing(binary, share=1)(stage)
@@ -82,6 +83,20 @@ def installing(binary, share):
 def finalise(stage):
     with stage.enrolling:
         stage.insist("upgrade", "--finalise", "--unprotected")
+    lose_leaders(stage)
+
+
+def lose_leaders(stage):
+    """With `--also aimed`, it kills the leader of the fullest shard, and later that one's successor."""
+    for _ in range(2 * ("aimed" in stage.options.also)):
+        fullest = max(stage.shards(), key=lambda it: it["sessions"] or 0, default={})
+        with stage.taking("leader killed", stage.dice, 1, [fullest.get("leader")]) as victims:
+            for server in victims:
+                is_new = stage.g.installed.get(server, stage.g.binary) == BINARY
+                stage.say(f"  it ran {'the new' if is_new else 'an earlier'} release")
+                stage.kill(server)
+                time.sleep(2)
+                stage.g.start(server)
 
 
 def watch(stage):

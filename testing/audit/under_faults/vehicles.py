@@ -1,5 +1,6 @@
 """Vehicles that report without a break, and an attacker on their path who sprays and replays."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -19,12 +20,13 @@ from vehicle import Vehicle
 from world import Record, World, payload
 
 NONCE_BYTES = 12
+ADDRESSES = PORTS = 4
 
 
-def fleet(root, seed):
+def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
     world, record, dice, selector, vans = (
         World(root),
-        Record(f"{root}/record", "fleet"),
+        Record(f"{root}/record", name),
         random.Random(seed),
         selectors.DefaultSelector(),
         [],
@@ -64,9 +66,10 @@ def fleet(root, seed):
             self.inbox = RecordedInbox(self.v, record, random.Random(f"{seed} inbox {self.v}"))
             self.take(about, (), None)
             self.recent, self.replayed, self.captured, self.epochs = deque(maxlen=70), deque(maxlen=8), [], {}
-            self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-            self.socket.setblocking(False)
-            selector.register(self.socket, selectors.EVENT_READ, self)
+            self.sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(PORTS if copies else 1)]
+            for udp in self.sockets:
+                udp.setblocking(False)
+                selector.register(udp, selectors.EVENT_READ, self)
 
         def take(self, about, held, position):
             self.logic, self.key, self.swap_at = (
@@ -75,11 +78,14 @@ def fleet(root, seed):
                 None,
             )
             self.logic.deaf = self.v % 3 == 0
+            if copies:
+                self.logic.set_addresses(ADDRESSES)
 
         def send(self, datagram, hosts):
+            udp = self.sockets[self.logic.way.port % PORTS if copies else 0]
             for host in hosts:
                 try:
-                    self.socket.sendto(datagram, (host, 27100))
+                    udp.sendto(datagram, (host, 27100))
                 except OSError:
                     pass
 
@@ -101,24 +107,42 @@ def fleet(root, seed):
             if datagram := logic.poll(at):
                 if self.host not in hosts or self.v % 7 == 0 or unanswered and dice.random() < 0.6:
                     self.host = dice.choice(hosts)
-                if wire.kind_of(datagram) == wire.Kind.PACKET:
-                    packet, grant = logic._in_flight, logic.ticket.grant
-                    if (
-                        upto := self.made - len(logic.held) + logic._held_and_sent
-                    ) > self.sent and packet.end:
-                        self.sent = upto
-                        record("sent", v=self.v, n=upto)
-                    known = self.epochs.setdefault((grant.ticket, packet.epoch), now())
-                    facts = {"sent": now(), "key": self.key, "epoch_known": known}
-                    if self.gives_ages and grant.features & wire.AGES:
-                        facts["aged_at"] = at
-                    self.recent.append((grant, packet, facts))
-                    if dice.random() < 0.05:
-                        self.captured.append(self.recent[-1])
+                if is_packet := wire.kind_of(datagram) == wire.Kind.PACKET:
+                    self.note_packet(at)
+                early = self.copy(at, hosts) if copies and is_packet and dice.random() < 0.3 else []
                 self.send(datagram, dice.sample(hosts, len(hosts)) if dice.random() < 0.04 else [self.host])
+                for udp, copy, host in early:
+                    with contextlib.suppress(OSError):
+                        udp.sendto(copy, (host, 27100))
             if self.captured and dice.random() < 0.002:
                 self.replayed.append(dice.choice(self.captured[-dice.choice([3, 10**6]) :]))
                 self.send(self.replayed[-1][1].datagram, hosts)
+
+        def note_packet(self, at):
+            logic = self.logic
+            packet, grant = logic._in_flight, logic.ticket.grant
+            if (upto := self.made - len(logic.held) + logic._held_and_sent) > self.sent and packet.end:
+                self.sent = upto
+                record("sent", v=self.v, n=upto)
+            known = self.epochs.setdefault((grant.ticket, packet.epoch), now())
+            facts = {"sent": now(), "key": self.key, "epoch_known": known}
+            if self.gives_ages and grant.features & wire.AGES:
+                facts["aged_at"] = at
+            self.recent.append((grant, packet, facts))
+            if dice.random() < 0.05:
+                self.captured.append(self.recent[-1])
+
+        def copy(self, at, hosts):
+            """Three early copies at once, as of an urgent report, and on no budget. Each is a packet of its own."""
+            logic, early = self.logic, []
+            others = dice.sample([it for it in hosts if it != self.host], min(len(hosts), ADDRESSES) - 1)
+            for host in others if not logic.ticket.is_spent(at, logic.position) else []:
+                datagram = logic._next_packet(at)
+                self.note_packet(at)
+                early.append((self.sockets[logic.way.port % PORTS], datagram, host))
+            logic._steering._debt = 0
+            record("copies", v=self.v, hosts=others)
+            return early
 
         def receive(self, datagram, source):
             at, logic, kind = time.monotonic(), self.logic, wire.kind_of(datagram)
@@ -163,17 +187,18 @@ def fleet(root, seed):
                     group_was_behind=logic.group_was_behind,
                 )
 
-    flaps, told = 0, 0
+    flaps, told, enrolled = 0, 0, 0
     while True:
         state = world.get()
-        vans += [Van(about) for about in state["vans"][len(vans) :]]
+        vans += [Van(about) for about in state["vans"][enrolled:] if drives(about["v"])]
+        enrolled = len(state["vans"])
         if state["flaps"] != flaps:
             flaps, site = state["flaps"], dice.sample(state["hosts"], 2)
             for van in dice.sample(vans, len(vans) // 2):
                 van.host = dice.choice(site)
-        for van, about in zip(vans, state["vans"], strict=False):
+        for van in vans:
             van.inbox.step(state)
-            van.step(about, state["hosts"], state["loaded"])
+            van.step(state["vans"][van.v], state["hosts"], state["loaded"])
         for key, _ in selector.select(0.01):
             try:
                 while True:
@@ -182,5 +207,5 @@ def fleet(root, seed):
                 pass
         if now() - told > 0.5:
             told = now()
-            json.dump([van.v for van in vans if van.logic.held], open(f"{root}/holding.new", "w"))
-            os.rename(f"{root}/holding.new", f"{root}/holding")
+            json.dump([van.v for van in vans if van.logic.held], open(f"{root}/{name}.new", "w"))
+            os.rename(f"{root}/{name}.new", f"{root}/{name}.holding")
