@@ -25,8 +25,8 @@ A hold-down that grows is the usual damping, and we rejected it by argument. In 
 So the patience grows instead, to twice the longest stall of ten minutes. A false alarm at least doubles it, so stalls of up to 1.2 s move a route at most five times, and then the announcer is as slow as it was before.
 Whether a starved server should stay out is left to `server/src/slow`, which compares it with its peers and has a cap.
 
-BFD cannot be told to be patient for a while. It has BIRD's own hold-down, which doubles from 1 s to 30, and BIRD gets a real-time priority.
-A stall of every machine at once now ends every session, last resorts included, if it lasts 90 ms where it took 900 before. The sessions are tried again after a second. A router can ask for a slower pace.
+BFD cannot be told to be patient for a while, so BIRD gets a real-time priority. At first we relied on BIRD's own hold-down too, which doubles from 1 s to 30.
+That left [no route when every host stalled](bug-3370-a-stall-of-every-host-left-no-route.md), and stale routes have replaced it.
 
 ## Measured
 
@@ -55,19 +55,7 @@ The last two rows miss the aim. They wait for the server to judge itself cut off
 | 20 busy loops on the one core of the server, the announcer and BIRD | None |
 | Freezing all three for 150 ms in each 500 | 0 and 3 |
 
-### When every host stalls
-
-Every server, announcer and BIRD was frozen at once, for 150 ms in each 5 s. Each row is one run of 60 s.
-
-| The routers' BFD interval | The carrier had no route for |
-|---|---|
-| 30 ms | 51 s |
-| 300 ms, which was 0.3.0's pace | 0 s |
-| 300 ms in one site, and 30 in the other two | 0 s, though only that site kept its routes |
-
-So on such hosts the quick pace is far worse than the old one. Stalls that took 3% of the time cost 85%, since BIRD's hold-down doubles and the last resort shares the session.
-The routers choose the pace, so an upgrade alone changes nothing, and the guide says how to choose.
-We did not try a second session without BFD for the last resort. It would end the trade, at the price of a second address for each server and twice the routers' sessions.
+The last row was measured with the hold-down. Without it, expect such a machine's route to move at each return.
 
 ## The stand-in router
 

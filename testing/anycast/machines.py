@@ -74,6 +74,7 @@ class Machine(Host):
         self.set("ipv6/bindv6only", number % 2)
         self.start()
         self.shell(HOLDINGS[(number - 1) % len(HOLDINGS)])
+        shell(guide.block("session-quick.conf").replace("/etc/bird", str(self.folder)))
         self.start_bird()
         self.start_announcer()
 

@@ -102,6 +102,8 @@ class Carrier(Router):
                 lines.append(
                     f"protocol bgp {site.name}{family} {{ local as {CARRIER_AS}; "
                     "connect delay time 1; error wait time 1, 5; "
+                    # Few carriers take stale routes.
+                    "graceful restart off; long lived graceful restart off; "
                     f"neighbor {site.uplink[family]} as {site.own_as}; "
                     f"ipv{family} {{ import filter {{ {policy} accept; }}; export none; }}; }}"
                 )
@@ -122,6 +124,10 @@ class SiteRouter(Router):
         self.shell(
             f"ip link add lan address 02:00:00:00:00:0{number} type bridge mcast_snooping 0; "
             "ip link set lan up"
+        )
+        # This keeps the link up when every server is unplugged, as a switch would.
+        self.shell(
+            "ip link add spare type veth peer name far; ip link set far up; ip link set spare master lan up"
         )
         give(self, "lan", self.lan)
         carrier.shell(f"ip route add 10.0.{number}.0/24 via {self.uplink[4]}")

@@ -45,6 +45,7 @@ class Trial(Watch):
         self.a_carrier_leaves_its_customer()
         self.the_announcer_fails()
         self.bird_restarts()
+        self.silent_machines_keep_a_last_resort()
         self.the_whole_group_fails()
         sources = {answer.by for answer in self.record[Answered]}
         self.tried(
@@ -219,6 +220,51 @@ class Trial(Watch):
         for server in self.all:
             server.shell("birdc configure")
         self.expect_all_well("after BIRD reloads")
+
+    def silent_machines_keep_a_last_resort(self):
+        """Stale routes last an hour here, so that no step races their end. "A dead machine" sees them end."""
+        self.keep_stale_routes("long lived stale time 3600;", 3600)
+        site = self.servers_of(self.carrier.sites[0])
+        self.fault("a dead site", site, lambda it: it.unplug(), lambda it: it.plug_in(), "last resort")
+
+        self.record.add(Fault(time.monotonic(), "a stall of every machine", []))
+        # BIRD is first, or an announcer could withdraw its server while the others still ran.
+        stalled = [it.bird for it in self.all]
+        stalled += [process for it in self.all for process in (it.announcer.process, it.process)]
+        for process in stalled:
+            process.send_signal(signal.SIGSTOP)
+        wait_until(
+            "BFD to give up every machine",
+            lambda: not any(" Up " in it.shell("birdc show bfd sessions") for it in self.carrier.sites),
+        )
+        for family in guide.ADDRESSES:
+            wait_until(
+                f"the carrier to have a last resort in IPv{family} while every machine stalls",
+                lambda it=family: (
+                    "(65535,0)" in self.carrier.shell(f"birdc show route all table master{it}")
+                    and self.group.reached(it)
+                ),
+            )
+        for process in stalled:
+            process.send_signal(signal.SIGCONT)
+        self.expect_all_well("after a stall of every machine")
+        self.expect_progress("after a stall of every machine")
+        self.keep_stale_routes("", 3)
+
+    def keep_stale_routes(self, setting, for_s):
+        for server in self.all:
+            (server.folder / "session-stale.conf").write_text(setting)
+            server.shell("birdc configure")
+        for site in self.carrier.sites:
+            sessions = len(self.servers_of(site)) * len(guide.ADDRESSES)
+            wait_until(
+                f"{site.name} to be asked to keep stale routes for {for_s} s",
+                lambda it=site, sessions=sessions: (
+                    it.shell("birdc show protocols all").count(f"LL stale time: {for_s}\n") == sessions
+                    and it.shell("birdc show bfd sessions").count(" Up ") == sessions
+                ),
+            )
+        self.expect_all_well(f"with stale routes of {for_s} s")
 
     def the_whole_group_fails(self):
         self.group.wait_until_repaired()

@@ -181,22 +181,24 @@ router id {router_id};
 
 protocol device {{}}
 
-# A router that is as quick gives up a dead machine within 90 ms. So BIRD must not wait for a core: see bird-priority.conf.
+# This pace is safe with any router. docs/anycast.md says how to make it 30 ms with one that keeps stale routes.
 protocol bfd {{
-    interface "*" {{ interval 30 ms; multiplier 3; }};
+    interface "*" {{ interval 300 ms; multiplier 3; }};
     multihop {{ interval 300 ms; multiplier 3; }};
 }}
 {routes}
 template bgp wrenfield_session {{
     local as {local_as};
     direct;
-    bfd on;
-    # The router must not keep the routes of a session that has ended.
-    graceful restart off;
-    long lived graceful restart off;
+    # BFD cannot tell a stall from a death. So the router is asked to prefer any other route at once, but to keep
+    # this one until a machine that only stalled has had time to connect again (RFC 9494).
+    bfd graceful;
+    graceful restart on;
+    graceful restart time 0;
+    long lived graceful restart on;
+    long lived stale time 3;
     connect delay time 1;
     connect retry time 5;
-    # A session that keeps failing stays down for twice as long each time, so a starved machine's route does not flap.
     error wait time 1, 30;
     # Your own settings, such as `password` or `multihop`, go in a session.conf beside this file.
     include "session*.conf";
