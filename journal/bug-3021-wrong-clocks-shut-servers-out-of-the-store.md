@@ -25,4 +25,9 @@ A clock that is outside the validity of the store's certificate still fails in T
 The difference dates nothing but signatures, so a store that tells a false time hurries no expiry. A sweep does compare objects' dates with the machine's clock, and a skew of over 15 minutes no longer stops it.
 That can shorten the hour for which it keeps overtaken uploads and unmatched receipts and vouchers, as it always could in a shared folder. We read that from the code, and did not run it.
 
+A tester also read that a large skew might expire a lost history's undated pieces early. That was so. They are no indexes, but parts with no reports, which [a cold copy may list](bug-191-a-purge-deleted-what-a-later-cold-copy-listed.md).
+Such a part went by the store's date for it, and the rest of its segment by the dates of their reports. So with servers three days fast it went three days before them.
+0.3.0 has the same comparison, but a bucket then refused any skew of over 15 minutes, so this fix widened it. An empty part now also waits for the other parts of its segment, whatever the store's date.
+`a_store_whose_clock_is_behind_does_not_hurry_a_lost_historys_empty_part` covers that.
+
 **Tests.** `archive/wrong_clock_shuts_out_the_store.py`, and those in `archive/src/store/clock.rs`.

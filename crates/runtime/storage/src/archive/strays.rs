@@ -263,6 +263,12 @@ enum Left {
     Nothing,
 }
 
+/// `None` if it has no reports.
+fn last_date_in(part: &Part) -> Result<Option<WallTime>, segments::Error> {
+    let dates = part.statistics()?.range_of("received_ms");
+    Ok(dates.map(|it| WallTime(it.end().cast_unsigned())))
+}
+
 impl Stray {
     fn tend(
         &self,
@@ -282,10 +288,17 @@ impl Stray {
         // One that a salvage has just made may be listed by now. It expires with its segment.
         let is_dated = !self.is_spare && !self.may_be_salvaged(sweep);
         let expired_until = sweep.expired_until.filter(|_| may_change && is_dated);
+        let is_outlived = |until| {
+            let mut siblings = others.iter().filter(|it| it.is_sibling_of(self));
+            // A purge may have put a new version in the place of one that is gone.
+            let is_purging = !erasures.is_empty();
+            siblings.any(|it| is_purging || it.has_reports_from(connection, until).unwrap_or(true))
+        };
         if unfinished.is_empty() && expired_until.is_none() {
             return Ok(());
         }
-        let left = match self.what_is_left(shared, connection, sweep, &unfinished, expired_until) {
+        let expiry = (expired_until, is_outlived);
+        let left = match self.what_is_left(shared, connection, sweep, &unfinished, expiry) {
             Ok(Left::All) => return Ok(()),
             Err(segments::Error::Damaged { .. }) if unfinished.is_empty() => return Ok(()),
             Err(damaged @ segments::Error::Damaged { .. }) => {
@@ -466,13 +479,42 @@ impl Stray {
         }))
     }
 
+    /// Whether it is another part of the same segment.
+    fn is_sibling_of(&self, other: &Self) -> bool {
+        let (ours, theirs) = (self.object.id, other.object.id);
+        self.shard == other.shard && ours.segment == theirs.segment && ours.piece != theirs.piece
+    }
+
+    /// `None` if it cannot be read. This pass may have deleted it.
+    fn has_reports_from(&self, connection: &Connection, date: WallTime) -> Option<bool> {
+        let path = self.object.path(connection.group, self.shard);
+        if connection.call(|store| store.size(&path)).ok()?.is_none() {
+            return Some(false);
+        }
+        Some(last_date_in(&self.open(connection).ok()?).ok()? >= Some(date))
+    }
+
+    fn open<'a>(&self, connection: &'a Connection) -> Result<Part<'a>, segments::Error> {
+        let remote = Remote {
+            connection,
+            object: self.object,
+            path: self.object.path(connection.group, self.shard),
+            bytes: self.bytes,
+        };
+        Part::open(
+            ReadAhead::in_bulk(Box::new(remote)),
+            self.shard,
+            self.object.id,
+        )
+    }
+
     fn what_is_left(
         &self,
         shared: &Shared,
         connection: &Connection,
         sweep: &Sweep,
         erasures: &[&Erasure],
-        expired_until: Option<WallTime>,
+        (expired_until, is_outlived): (Option<WallTime>, impl Fn(WallTime) -> bool),
     ) -> Result<Left, segments::Error> {
         let (
             Self {
@@ -483,19 +525,16 @@ impl Stray {
             },
             id,
         ) = (*self, self.object.id);
-        let path = object.path(connection.group, shard);
-        let remote = Remote {
-            connection,
-            object,
-            path,
-            bytes,
-        };
-        let part = Part::open(ReadAhead::in_bulk(Box::new(remote)), shard, id)?;
+        let part = self.open(connection)?;
         if let Some(until) = expired_until
-            && match part.statistics()?.range_of("received_ms") {
-                Some(dates) => dates.end().cast_unsigned() < until.0,
+            && match last_date_in(&part)? {
+                Some(date) => date < until,
                 // It was written after every report of its segment, and is needed for as long as they are.
-                None => self.modified < UNIX_EPOCH + Duration::from_millis(until.0),
+                // But the store's clock may be behind the one that dated them.
+                None => {
+                    self.modified < UNIX_EPOCH + Duration::from_millis(until.0)
+                        && !is_outlived(until)
+                }
             }
         {
             return Ok(Left::Nothing);

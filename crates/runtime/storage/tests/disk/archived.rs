@@ -114,6 +114,27 @@ impl Archived {
         self.disk.show(&self.manifest);
     }
 
+    fn order(&self, generation: u32) -> Sweep {
+        Sweep {
+            shard: SHARD,
+            epoch: 0,
+            manifest: Arc::new(self.manifest.clone()),
+            generation,
+            to_read: Vec::new(),
+            is_mending: false,
+            expired_until: None,
+        }
+    }
+
+    fn sweep(&self, order: impl Fn() -> Sweep) {
+        // An order is dropped while the thread of the last one has yet to end.
+        eventually(|| {
+            self.disk.storage().submit(Job::Sweep(order()));
+            let done = self.disk.done_soon();
+            done.filter(|it| matches!(it, Done::Swept { as_of, .. } if *as_of == order().as_of()))
+        });
+    }
+
     fn copies(&self) -> Vec<PathBuf> {
         let files = fs::read_dir(self.disk.path("shards/0/indexes"))
             .into_iter()
@@ -426,26 +447,7 @@ fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans()
     archived.disk.tuning.orphan_grace = Duration::ZERO;
     archived.restart();
     archived.disk.back_up(&archived.manifest);
-    let sweep = |generation| {
-        let manifest = Arc::new(archived.manifest.clone());
-        let order = || Sweep {
-            shard: SHARD,
-            epoch: 0,
-            manifest: manifest.clone(),
-            generation,
-            to_read: Vec::new(),
-            is_mending: false,
-            expired_until: None,
-        };
-        // An order is dropped while the thread of the last one has yet to end.
-        eventually(|| {
-            archived.disk.storage().submit(Job::Sweep(order()));
-            archived
-                .disk
-                .done_soon()
-                .filter(|it| matches!(it, Done::Swept { as_of, .. } if *as_of == order().as_of()))
-        });
-    };
+    let sweep = |generation| archived.sweep(|| archived.order(generation));
     sweep(6);
     let (mut theirs, _) = archived.manifest.objects().next().unwrap();
     theirs.fingerprint += 1;
@@ -470,20 +472,48 @@ fn an_upload_that_may_be_about_to_mend_an_object_is_no_orphan() {
     fs::write(&mended, "the same reports").unwrap();
 
     for (generation, is_mending) in [(1, true), (2, false)] {
-        let order = || Sweep {
-            shard: SHARD,
-            epoch: 0,
-            manifest: Arc::new(archived.manifest.clone()),
-            generation,
-            to_read: Vec::new(),
+        archived.sweep(|| Sweep {
             is_mending,
-            expired_until: None,
-        };
-        eventually(|| {
-            archived.disk.storage().submit(Job::Sweep(order()));
-            let done = archived.disk.done_soon();
-            done.filter(|it| matches!(it, Done::Swept { as_of, .. } if *as_of == order().as_of()))
+            ..archived.order(generation)
         });
         assert_eq!(mended.exists(), is_mending);
+    }
+}
+
+#[test]
+fn a_store_whose_clock_is_behind_does_not_hurry_a_lost_historys_empty_part() {
+    const RECEIVED_MS: u64 = 9_000_000;
+    let archived = Archived::new(1);
+    archived.disk.back_up(&archived.manifest);
+    let [full, empty] = [Piece::of(BULK), Piece::PARTS[2]];
+    let paths = [(full, 1), (empty, 0)].map(|(piece, reports)| {
+        let (mut object, _) = archived.manifest.objects().next().unwrap();
+        object.id.piece = piece;
+        object.id.segment.term += 1 << 32;
+        let mut writer = Writer::new(Vec::new(), archived.lake.path()).unwrap();
+        for seq in 0..reports {
+            let report = Report {
+                making: Default::default(),
+                session: BULK,
+                seq,
+                position_ms: 0,
+                received_ms: RECEIVED_MS,
+                payload: &b"hello"[..],
+            };
+            writer.push(report).unwrap();
+        }
+        let path = archived.lake.path().join(object.path(1, SHARD));
+        fs::write(&path, writer.finish(SHARD, object.id).unwrap().0).unwrap();
+        let file = fs::File::open(&path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        path
+    });
+
+    for (generation, until, are_kept) in [(1, RECEIVED_MS, true), (2, RECEIVED_MS + 1, false)] {
+        archived.sweep(|| Sweep {
+            expired_until: Some(keys::WallTime(until)),
+            ..archived.order(generation)
+        });
+        assert_eq!(paths.each_ref().map(|it| it.exists()), [are_kept; 2]);
     }
 }
