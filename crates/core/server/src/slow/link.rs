@@ -66,6 +66,7 @@ pub(super) struct Link {
     pending: Duration,
     worst: Peak,
     draining: Option<Draining>,
+    plateau: Plateau,
     round_trips: Evidence,
     disk: Evidence,
 }
@@ -77,6 +78,29 @@ struct Draining {
     most: Duration,
     /// The least lag since, and when that was reached.
     least: (Duration, Duration),
+}
+
+/// The latest run of round trips that all had much the same lag.
+#[derive(Default)]
+struct Plateau {
+    lag: Duration,
+    since: Duration,
+    /// The shortest and the longest queue that the neighbour has claimed meanwhile.
+    queues: (Duration, Duration),
+}
+
+impl Plateau {
+    fn follow(&mut self, lag: Duration, queue: Duration, now: Duration) {
+        if lag.abs_diff(self.lag) > MIN_LAG / 2 {
+            (self.lag, self.since, self.queues) = (lag, now, (queue, queue));
+        }
+        self.queues = (self.queues.0.min(queue), self.queues.1.max(queue));
+    }
+
+    /// A lag that stands still while bursts come and go is not their queue. Under a steady overload both stand still.
+    fn is_unmoved_by_bursts(&self, now: Duration) -> bool {
+        self.lag > SERIOUS_LAG && now >= self.since + OUTAGE && self.queues.1 > 2 * self.queues.0
+    }
 }
 
 /// The medians that a link is compared with.
@@ -130,6 +154,7 @@ impl Link {
             lags,
             worst: Peak::over(WORST_LAG_SPAN),
             draining: None,
+            plateau: Plateau::default(),
             pending,
             round_trips,
             disk,
@@ -264,7 +289,11 @@ impl Link {
             true => self.last_lag.min(MIN_LAG) + 2 * queue,
             false => queue,
         };
-        if lag <= explained {
+        self.plateau.follow(lag, queue, now);
+        if self.plateau.is_unmoved_by_bursts(now) {
+            // Congestion and busy spells still excuse it.
+            self.draining.take_if(|it| it.most < Duration::MAX);
+        } else if lag <= explained {
             self.drain_from(lag + MIN_LAG, now);
         }
         if let Some(it) = (self.draining.as_mut()).filter(|it| lag + MIN_LAG / 2 < it.least.0) {
@@ -395,5 +424,32 @@ impl Evidence {
             None => self.level.saturating_sub(elapsed / Self::LEAKS_SLOWER_BY),
         };
         self.is_enough = self.level >= Self::ENOUGH || self.is_enough && !self.level.is_zero();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes the lag and the claimed queue in ms, for each tenth of a second.
+    fn is_excused_after(round_trips: impl Iterator<Item = (u64, u64)>) -> bool {
+        let mut link = Link::new(SiteId(0), Duration::ZERO);
+        for ((lag, queue), tenth) in round_trips.zip(1..) {
+            link.follow_queue(ms(lag), ms(queue), ms(100) * tenth);
+            link.last_lag = ms(lag);
+        }
+        link.draining.is_some()
+    }
+
+    #[test]
+    fn bursts_excuse_only_a_lag_that_moves_with_them() {
+        let bursts = || [1000, 800, 600, 400].into_iter().cycle().take(15);
+        assert!(is_excused_after(bursts().map(|queue| (queue / 2, queue))));
+        assert!(!is_excused_after(bursts().map(|queue| (300, queue))));
+    }
+
+    #[test]
+    fn a_steady_overload_excuses_a_steady_lag() {
+        assert!(is_excused_after([(300, 500); 50].into_iter()));
     }
 }
