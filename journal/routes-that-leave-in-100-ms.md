@@ -55,7 +55,8 @@ The last two rows miss the aim. They wait for the server to judge itself cut off
 | 20 busy loops on the one core of the server, the announcer and BIRD | None |
 | Freezing all three for 150 ms in each 500 | 0 and 3 |
 
-The last row was measured with the hold-down. Without it, expect such a machine's route to move at each return.
+The last row was measured with the hold-down. Without it, the first three rows came out the same, and the last machine's route stopped moving after about 2 s.
+One that was frozen for 150 ms in each 5 s lost its route at each stall, and had it back 0.8 to 1.1 s later.
 
 ## The stand-in router
 
