@@ -64,6 +64,7 @@ A floor allows for that: the quickest round trip, plus 1.25 times as much or 100
 | The first copy, while in debt | 1.036 | not run | not run | not run |
 | **That, and otherwise the second copy** | **1.026 to 1.028** | 228 to 263 | **295** | **352** |
 
+So a quiet group misses the aim of 1.02, and its test allows 1.04. [Real processes](failures-measured.md) miss most of the aims for the wait, too.
 With 5,000 vehicles calm costs 1.003. In the first second, which includes the election, the whole fleet's p99 was 280, 407 and 467 ms, and the victims' 477, 453 and 495.
 
 ### With quicker elections

@@ -1,0 +1,152 @@
+# What a failure costs, measured on a quiet machine
+
+[Quick elections](promised-frames.md), [quick routes](routes-that-leave-in-100-ms.md), [short batches](batches-follow-free-cpu.md) and [vehicles' other paths](stepping-round-a-dead-path.md) had each been judged
+in the simulation, or on a crowded machine. These are real processes with all four together, against the aims that were set beforehand.
+
+**New firmware cuts the worst second from 1.5 s to between 0.25 and 0.6, with routes of 1 or 10 s. That still misses nearly all of its aims. Old firmware gains only if routes are quick:** with 1 s routes it waits as long as before.
+
+## Method
+
+```sh
+cargo build --release
+testing/failover run --out /dev/shm/f
+```
+
+Release builds of `c0e8f559` (0.3.0) and `17abeb73` ran alternately, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else. These are all the runs, and every one passed every check.
+The disks were a tmpfs, as for the figures that the aims were set by, so a sync cost only what a workload adds.
+
+- *Light* is `workloads/failover.toml`, at 20,000 reports/s. Four such drills shared the machine. *Peak* is `failover-at-peak.toml`, at 345,000, alone. Its radio has 6 ms of jitter and loses 0.1%.
+- *Quick* routes take 0.1 s within a site and 0.3 s between sites. With 10 s routes, each failure lasts 14 s and they begin 26 s apart.
+- *Old* firmware is today's library with 0.3.0's timing and one path. 0.3.0 itself ran with its own lab and vehicles, alone: the peak with 1 s routes, and 15 s of calm. Its lab counts neither victims nor elections.
+- **The host was short of cores in the second and third runs.** Our cores waited 20, 501 and 1,180 s in all for the host's, against 2 to 7 s in 0.3.0's shorter runs.
+- Only the summary lines were kept, and nothing was traced. So each cause below is an inference, and says from what.
+
+Each cell gives runs 1, 2 and 3, in ms. A failure's figure is the p99 of the worst second, from a second before it until a second before the next. Its *victims* lost their receiver, or only their leader.
+
+## Every run
+
+| Light, old firmware, quick routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Killed | 140, 148, 135 | 410, 412, 418 | 209, 212, 175 |
+| Paused | 174, 148, 145 | 399, 397, 391 | 222, 241, 228 |
+| Dies in silence | 103, 123, 139 | 393, 397, 395 | 230, 255, 251 |
+| Graceful restart | 91, 141, 91 | 144, 134, 112 | 148, 157, 140 |
+| Starved | 159, 195, 146 | 381, 389, 379 | 272, 319, 266 |
+| A disk stalls | As the next row | 184, 248, 243 | 230, 293, 264 |
+| Another server dies meanwhile | 350, 336, 403 | 483, 457, 498 | 500, 449, 532 |
+| One site dark | 778, 791, 836 | 848, 856, 901 | |
+| Two sites dark | 795, 811, 872 | 827, 840, 897 | |
+
+| Light, old firmware, 1 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Killed | 1,434, 1,442, 1,450 | 1,614, 1,647, 1,589 | 193, 186, 181 |
+| Paused | 1,425, 1,401, 1,425 | 1,524, 1,516, 1,524 | 225, 237, 230 |
+| Dies in silence | 1,434, 1,425, 1,425 | 1,524, 1,532, 1,524 | 224, 232, 246 |
+| Graceful restart | 92, 141, 91 | 117, 154, 135 | 152, 176, 153 |
+| Starved | 1,434, 1,434, 1,417 | 1,516, 1,516, 1,524 | 285, 291, 291 |
+| A disk stalls | As the next row | 190, 216, 237 | 232, 234, 242 |
+| Another server dies meanwhile | 1,417, 1,434, 1,417 | 1,516, 1,532, 1,516 | 1,294, 541, 467 |
+| One site dark | 1,491, 1,499, 1,540 | 1,540, 1,548, 1,589 | |
+| Two sites dark | 1,507, 1,507, 1,548 | 1,532, 1,540, 1,589 | |
+
+| Light, 10 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Old firmware: graceful restart | 93, 141, 91 | 135, 104, 124 | 152, 140, 137 |
+| New firmware: paused | 291, 289, 293 | 356, 338, 348 | 231, 221, 224 |
+| Dies in silence | 281, 301, 274 | 408, 451, 389 | 276, 313, 279 |
+| One site dark | 285, 319, 385 | 289, 338, 578 | none, none, 331 |
+| Two sites dark | 399, 582, 602 | 408, 614, 655 | none, 247, 389 |
+
+| Peak, old firmware | 0.3.0, 1 s routes: everyone | Quick routes: everyone | Lost receiver | Lost leader |
+|---|---|---|---|---|
+| Dies in silence | 1,483, 1,458, 1,458 | 350, 350, 565 | 403, 403, 672 | 315, 322, 713 |
+| Paused | 1,434, 1,450, 1,442 | 252, 236, 442 | 410, 403, 506 | 297, 283, 524 |
+| Graceful restart | 118, 117, 119 | 170, 144, 230 | 241, 222, 291 | 262, 234, 348 |
+| One site dark | 1,516, 1,524, 1,524 | 799, 807, 811 | 840, 848, 848 | |
+| Two sites dark | 1,548, 1,548, 1,565 | 803, 795, 799 | 844, 844, 848 | |
+
+| Peak, new firmware, 1 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Dies in silence | 274, 279, 274 | 315, 322, 299 | 326, 334, 266 |
+| Paused | 253, 254, 252 | 303, 309, 301 | 303, 319, 297 |
+| Graceful restart | 121, 129, 129 | 173, 218, 217 | 187, 237, 238 |
+| One site dark | 367, 350, 354 | 414, 418, 412 | 359, 738, 689 |
+| Two sites dark | 432, 440, 418 | 856, 881, 877 | 1,151, 1,785, 387 |
+
+Below, *calm* is the median second's p99 before the first failure. The other figures are of the whole run, failures included. The three calm drills have the peak's radio.
+
+| Drill | Calm | CPU a report, µs | Packets a report | Radio bytes a report | Elections and handovers | Driver's lag, p99 |
+|---|---|---|---|---|---|---|
+| Calm, 0.3.0 | 148, 148, 147 | 31.7, 33.5, 30.0 | | 243.4, 243.5, 243.5 | | 1, 1, 1 |
+| Calm, old | 93, 94, 110 | 80, 92, 104 | 1.002 each | 243.5, 243.5, 243.4 | 0 | 1, 1, 4 |
+| Calm, new | 94, 93, 131 | 77, 79, 88 | 1.003, 1.003, 1.007 | 243.8, 243.8, 244.9 | 0 | 1, 1, 6 |
+| Light, old, quick | 99, 102, 100 | 95, 106, 86 | 1.003, 1.003, 1.004 | 243.7, 243.7, 243.8 | 30, 30, 31 | 3, 5, 7 |
+| Light, old, 1 s | 118, 113, 115 | 96, 105, 85 | 1.023, 1.022, 1.022 | 247.4, 247.2, 247.2 | 31, 30, 30 | 3, 5, 7 |
+| Light, old, 10 s | 86, 86, 87 | 102, 111, 97 | 1.000 each | 243.0 each | 2 each | 1, 3, 1 |
+| Light, new, 10 s | 85, 86, 86 | 92, 102, 88 | 1.114, 1.131, 1.142 | 265.9, 270.8, 273.8 | 22 each | 2, 5, 9 |
+| Light, new, all disks slow | 85, 89, 166 | 90, 117, 78 | 1.652, 1.648, 1.646 | 417.7, 416.8, 416.2 | 0 | 1, 3, 9 |
+| Peak, 0.3.0 | 103, 94, 94 | 19.8, 19.2, 18.1 | | 242.3, 242.2, 242.2 | | 2, 2, 2 |
+| Peak, old, quick | 95, 96, 178 | 19.3, 19.7, 20.2 | 1.006, 1.006, 1.007 | 238.3, 238.3, 238.6 | 26 each | 2, 2, 11 |
+| Peak, new, 1 s | 101, 104, 103 | 20.5, 19.7, 18.7 | 1.042, 1.042, 1.041 | 246.1, 246.3, 245.8 | 26 each | 2, 2, 2 |
+
+While all disks synced 200 ms late, the worst second was 868, 872 and 881.
+
+## The aims
+
+An aim is met only if all three runs met it.
+
+| Old firmware, quick routes | Aim | Light | Peak |
+|---|---|---|---|
+| Calm | 90 | **Missed** in five drills of seven | **Missed**, and no better than 0.3.0 |
+| A server is lost: everyone; its victims | 350; 500 | Met | 350 and 410 at worst in two runs. **Missed** in the third |
+| Its leader alone is lost | 220 | Met for a kill. **Missed** by up to 35 otherwise | **Missed** |
+| The same beside a stalled disk | 300 | **Missed** | Not run |
+| A server is starved | 450 | Met | Not run |
+| One site goes dark, or two | 700 | **Missed** | **Missed** |
+| A graceful restart, with 10 s routes | 150 | Met | Not run |
+
+| New firmware | Aim | Light, 10 s routes | Peak, 1 s routes |
+|---|---|---|---|
+| A server is lost: everyone | 250 | **Missed** | **Missed** |
+| Its victims | 350 | **Missed**, though two pauses met it | Met |
+| One site goes dark | 350 | **Missed** in the third run | **Missed** by up to 17 |
+| Two do | 400 | **Missed** in two runs | **Missed** |
+| Radio bytes in calm, over 0.3.0's | 1.02 | Met: 1.002, 1.001, 1.006 | Not run. With five failures it was 1.015 to 1.017 |
+| Packets a report, when every disk is slow | 1.3 | **Missed**: 1.65, with 1 s routes | Not run |
+
+No calm drill held an election, but they add up to 90 s, and the aim is one an hour. Nor did we run new firmware with 10 s routes at peak, old firmware with 1 s routes at peak, an idle server, `surge` or the `wan-*` workloads.
+
+## Where the time went
+
+- **Calm.** The floor is 57 ms. Identical first seconds gave 86 in the two drills with 10 s routes, and 99 to 118 in two that ran beside them. We guess that those began while their neighbours were still setting up, since a loop that waits
+  for a core lengthens its batches. A light drill should run alone to settle it. At peak the interval was already 11 ms, so no gain was to be had from it.
+- **What calm costs.** A quiet group's CPU a report is two and a half to three times 0.3.0's, or 0.10 to 0.14 of a core for each server in place of 0.04. The spike had said twice. Some of that may be the three other drills, which 0.3.0 did not have beside it.
+  At peak the ranges overlap.
+- **Old firmware and a lost server.** Victims wait about 400: one timeout of 250 to 310, and a delivery. The figure for everyone is lower only because few reports fall in the 0.1 s before routes move.
+  The drill *assumes* that 0.1 s. Real BIRD achieves it for a death or a pause, but takes [about 550 ms](routes-that-leave-in-100-ms.md#measured) for a server that is cut off and lives on, which these drills do not have.
+- **Old firmware and a dark site.** The worst second is the one *before* the failure in all twelve cases, so it belongs to packets that were in flight. Their first retry comes before routes of 300 ms have moved, and their second at about 700 ms.
+  A delivery makes that 800 at any load. No server can shorten it: routes between sites would have to take under about 200 ms.
+- **A lost leader.** A kill, which needs no detection, costs 175 to 212, and silence adds 20 to 75. So most of the wait is the election and the delivery. At peak a silent death costs 60 to 90 more in the two better runs, and we do not know where.
+- **Beside a stalled disk.** A leader's death costs twice what it does alone, and once 1,294, which is what 0.3.0 took when the stalled server won the pre-vote. The simulation gives 154 to 212 for the election.
+  **So the choice of a successor with a prompt disk is not shown to work on real processes.** The disk stalls only 1 s before the death, which may be too late to be noticed. This is the first thing to trace.
+- **New firmware and a lost server.** At peak a victim waits 300 to 320, and the server had 8 to 11% of the fleet, so the fleet's p99 is near its victims' p90. With 10 s routes, a silent death's worst second came 9, 4 and 6 s after it, long after the election.
+  That fits [the budget's caution](stepping-round-a-dead-path.md#with-quicker-elections) when a victim tries home again, for which the simulation gave 263 and 393.
+- **New firmware and dark sites.** The first light run is near the simulation's 275 and 349. The other two had a host that was short of cores, and we cannot tell how much of their miss is that.
+  At peak with two sites dark, victims' 856 to 881 is steady, and is about what a second timeout costs. Only one of their three further addresses is then alive, so a vehicle that may not send its third copy, or loses it, falls back on timeouts. We did not count those.
+  Up to 1,785 for vehicles that lost only a leader there is unexplained. They should be few, since leaders live at home, and the drill does not say how few.
+- **A graceful restart at peak** cost 144 to 230 with quick routes, and 121 to 129 with 1 s routes, against 0.3.0's 118. In two of the three with quick routes the worst second was that of the server's return.
+- **Slow disks.** The 1.65 is over the whole 24 s, of which 8 were slow. If all the extra packets fell in those, they had about 2.9 a report, where the simulation has 1.9 to 2.0. Here a vehicle makes under two reports in that time,
+  so [its one burst of copies](stepping-round-a-dead-path.md#what-bounds-the-slow-disks) is spread over fewer. We did not run old firmware there.
+
+## The simulated tests do not hold the aims
+
+The bounds in `testing/simulation/tests/paths.rs` guard against a regression, and are all looser than the aims. That they pass says nothing of those.
+
+| Figure | Aim | The test's bound | Also |
+|---|---|---|---|
+| Packets a report in a quiet group's calm | 1.02, in bytes | 1.04 | It was 1.02, and failed at 1.057. A floor under the threshold brought that to 1.026 to 1.028, which **still misses**, and the bound was raised. A fifth of the test's vehicles send no copies |
+| One site dark | 350 | 400 | Of victims, and without the first second, which has the election |
+| Two sites dark | 400 | 600 | The same |
+| Packets a report in the first 8 s of slow disks | 1.3 | 2.0 | |
+
+So the aim for radio bytes is met at 1,300 reports a second for each server, and missed below 100. Our calm drills are also short: each vehicle made three reports, and had few round trips to judge by.
