@@ -126,7 +126,7 @@ No calm drill held an election, but they add up to 90 s, and the aim is one an h
   The drill *assumes* that 0.1 s. Real BIRD achieves it for a death or a pause, but takes [about 550 ms](routes-that-leave-in-100-ms.md#measured) for a server that is cut off and lives on, which these drills do not have.
 - **Old firmware and a dark site.** The worst second is the one *before* the failure in all twelve cases, so it belongs to packets that were in flight. Their first retry comes before routes of 300 ms have moved, and their second at about 700 ms.
   A delivery makes that 800 at any load. No server can shorten it: routes between sites would have to take under about 200 ms.
-- **A lost leader.** A kill, which needs no detection, costs 175 to 212, and silence adds 20 to 75. So most of the wait is the election and the delivery. At peak a silent death costs 60 to 90 more in the two better runs, and we do not know where.
+- **A lost leader.** A kill, which needs no detection, costs 175 to 212, and silence adds 13 to 76. So most of the wait is the election and the delivery. At peak a silent death costs 60 to 90 more in the two better runs, and we do not know where.
 - **Beside a stalled disk.** A leader's death costs twice what it does alone, and once 1,294, which is what 0.3.0 took when the stalled server won the pre-vote. The simulation gives 154 to 212 for the election.
   **So the choice of a successor with a prompt disk is not shown to work on real processes.** The disk stalls only 1 s before the death, which may be too late to be noticed. This is the first thing to trace.
 - **New firmware and a lost server.** At peak a victim waits 300 to 320, and the server had 8 to 11% of the fleet, so the fleet's p99 is near its victims' p90. With 10 s routes, a silent death's worst second came 9, 4 and 6 s after it, long after the election.
