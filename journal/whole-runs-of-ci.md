@@ -9,3 +9,4 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `b0eb9c6b` | 32 cores, at a load of about 150 from other work | 39 | 1,201, 2, 30 | Both failed every time, and came of merging. A new case needed the list of endings, which the runner had just turned off. A shard's reads imported its writes, against the table of layers |
 | `06c535ce` | 32 cores, a fresh clone, measuring costs | 27 | 1,227, 0, 30 | Nothing. All computing had ended after 18 minutes, and the rest was the queue of jobs with servers, on a machine that was four fifths idle |
 | `a8e06f76` | 32 cores, with most builds done beforehand | 22 | 1,227, 0, 30 | Nothing. The jobs with servers need 19 minutes of 28 slots, so only packing two to a core can bring it well under 20 |
+| `8a44f18f` | 32 cores, a fresh clone | 25 | 1,226, 1, 30 | A shard stayed degraded after `archive off`. That was a real fault, and a rare one: [a second cause of bug 83](bug-083-degraded-after-archive-off.md#a-second-cause) |
