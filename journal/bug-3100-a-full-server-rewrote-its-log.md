@@ -25,3 +25,9 @@ Failing that, the engine is asked to rewrite up to file 0. That copies nothing, 
 The cost is 16 bytes of memory for each live entry. A log whose dead files are pinned is kept if the disk cannot lend the room to copy its live entries.
 
 `nor_does_a_full_server_spend_its_last_room_on_rewriting_its_log` shows it, on the seed that failed and seven more.
+
+## A possible race, not reproduced
+
+The engine's `must_rewrite_append_queue` saves the marks of discarded replicas before it chooses which files to delete. By our reading, a discarded replica's rewritten entries could return after a crash.
+Its discard would have to land in that gap, its file be wholly dead and rotate, and the crash come before the next reclaim. Wipes already made that call, and a full disk's reclaim now does too.
+The simulation stands still during a reclaim, so it cannot show this. Real servers recovered from 21 kills in and around a rewrite, and 200,452 reports read back whole.
