@@ -84,6 +84,10 @@ Two of the new tests had been loosened when other seeds failed.
 | The deaf leader's bound went from 600 to 800 ms | Yes. The design takes a tick to begin the wait, four to end it, perhaps one more to agree, and an election. Of 60 seeds, 5 took over 600 ms, and the longest 697 | Kept. It is weaker, but without the check on commits the time is over 1 s, so it still fails then. No guide gives a figure |
 | The nearest voter must win on 5 seeds of 6, where it was all | Yes. Each voter has its own margin, so the next may stand first | It had let anyone win the sixth. That must now be the next nearest, and the test looks at the lost log itself. It passes on 12 shifts of 12 |
 
+With the short batches, the links' budgets and the vehicles' copies merged, one of the 637 simulated tests failed, for [bug 3360](bug-3360-bursts-excused-a-lag-that-never-moved.md). With that fixed, all passed.
+So did the 440 storms that CI runs, and 92 new ones, from seed 3,340,000. We had aimed at 300 new ones, and ran out of time.
+About 190 of CI's storms and a dozen modules ran before two small fixes, to wasted reports and to the sweep of strays. Of those, the tests of restores, recoveries, overloads and backlogs were run again.
+
 ## One table of peers
 
 `server/src/rpc/peers.rs` now has when each peer was heard, whether its connection closed, and how late it runs. Detection, relays, the search for a neighbour and the callers of holders read it.
