@@ -256,9 +256,11 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
             )
         return done
 
-    def insist(self, *args, timeout=40, **facts):
-        """A command that must succeed, if not during the faults then after them."""
+    def insist(self, *args, timeout=40, way_on=None, **facts):
+        """A command that must succeed, if not during the faults then after them, unless it names this way on."""
         while (done := self.run(*args, timeout=timeout * self.patience, **facts)).returncode:
+            if way_on and way_on in done.stderr:
+                break
             if self.calm_since and now() - self.calm_since > 150 * self.patience:
                 raise judge.Stuck(
                     f"`{' '.join(map(str, args))}` still fails long after the last fault: {done.stderr[-400:]}"
@@ -325,7 +327,10 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
                 ["s1", "s1", "s1", "s2"] + ["f1", "f1"] * bool(self.far_lake),
             )
             home = home or dice.choice(homes)
-            t0, done = now(), self.insist("enroll", f"van{v}", "--home", home)
+            t0, done = (
+                now(),
+                self.insist("enroll", f"van{v}", "--home", home, way_on="run `wrenfield register`"),
+            )
             if "register" in done.stdout + done.stderr:
                 self.insist("register", f"{self.g.dir}/authority/vehicles.csv")
             van = {

@@ -54,7 +54,8 @@ for command in ("vehicle", "van"), ("vehicles",):
     if not re.search(r'"unconfirmed_after_ms": ?\d', group.must(*command, "--json")):
         plain.append(f"{command[0]} --json")
 if "table" in sys.argv:
-    wait_for("the new leaders' backups", lambda: all(it - backups[id] for id, it in group.backups().items()))
+    is_new = lambda shard: group.backups().get(shard, set()) - backups.get(shard, set())
+    wait_for("the new leaders' backups", lambda: all(map(is_new, range(5))))
     table = group.must("table", group.lake, "--once").strip()
     rows = deltalake.DeltaTable(f"{table}/vehicles").to_pyarrow_table().to_pylist()
     need([it["name"] for it in rows] == ["van"], "the van's row")
