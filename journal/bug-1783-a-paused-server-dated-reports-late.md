@@ -16,3 +16,10 @@ A frame could bear a stamp from before its sender's own pause, which would count
 Not counted: a pause that begins in the moment between a frame's making and its writing, or between a packet's judgement and its entry. A report that gave no age still gets no `made_ms`. The cost of the timestamps was not measured.
 
 The tests are `vehicles/paused_servers_date_reports_late.py`, `a_pause_of_the_leader_dates_a_report_neither_late_nor_early` and `a_frame_has_waited_no_longer_than_both_its_stamp_and_a_stall_say`.
+
+## Bug 3400: too early beside 0.3.0
+
+The recorder once found seven reports dated 3 s before they were made. Servers 2 and 4 had been paused together for 5 s, amid an upgrade. The reports had waited 4 s on their vehicle, and were given an age of 8.
+By the record, the packet that saved them probably went through server 4, which ran 0.3.0. That release lacks the rule about stamps over 250 ms old, so a paused leader on 0.4.0 would count the pause again. We inferred this, and did not reproduce it.
+A leader now believes a stamp only once the upgrade is finalised. Until then its pause dates reports late, as on 0.3.0, which is within what `made_ms` promises.
+`until_an_upgrade_is_finalised_no_stamp_makes_a_report_older` tests that rule. The simulation has no sender with 0.3.0's stamps.

@@ -1,6 +1,6 @@
 //! A report keeps the time of its making wherever it is stored, and the list finds each vehicle's newest.
 
-use directory::Archive;
+use directory::{Archive, GroupVersion};
 use server::{ListedVehicle, Making, Missing};
 
 use super::{between::all_of, latest::list_with, *};
@@ -114,10 +114,33 @@ fn a_page_that_goes_in_parts_keeps_its_times() {
     }
 }
 
-/// Bug 1783. Both reports were made at one moment, and the second's packet waits for a paused leader.
+/// Bug 1783.
 #[test]
 fn a_pause_of_the_leader_dates_a_report_neither_late_nor_early() {
-    let mut world = reporting(5);
+    let [first, second] = dates_round_a_pause(reporting(5));
+    assert!(
+        (first - 1000..first + 2500).contains(&second),
+        "{first} {second}"
+    );
+}
+
+/// Bug 3400. The previous release's stamps may be from before its own pause, which its ages have counted already.
+#[test]
+fn until_an_upgrade_is_finalised_no_stamp_makes_a_report_older() {
+    let shape = Shape {
+        founded_on: GroupVersion::V3,
+        periods_ms: &[200, 500],
+        ..Shape::calm(5, 1, VEHICLES)
+    };
+    let mut world = World::new(5, shape);
+    world.run_until_whole(TIMEOUT);
+    world.is_reporting = true;
+    let [first, second] = dates_round_a_pause(world);
+    assert!(second > first + 5000, "{first} {second}");
+}
+
+/// Those of two reports that were made at one moment. The second's packet waits for a paused leader.
+fn dates_round_a_pause(mut world: World) -> [u64; 2] {
     world.run_for(seconds(10));
     world.is_reporting = false;
     let leader = world.shard_servers(0)[0];
@@ -143,9 +166,5 @@ fn a_pause_of_the_leader_dates_a_report_neither_late_nor_early() {
 
     let reports = all_of(&mut world, 0);
     let made_ms = reports.last_chunk().unwrap().each_ref();
-    let [first, second] = made_ms.map(|it| it.making.made_ms(it.received.0));
-    assert!(
-        (first - 1000..first + 2500).contains(&second),
-        "{first} {second}"
-    );
+    made_ms.map(|it| it.making.made_ms(it.received.0))
 }
