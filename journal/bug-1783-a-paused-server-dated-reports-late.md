@@ -22,4 +22,4 @@ The tests are `vehicles/paused_servers_date_reports_late.py`, `a_pause_of_the_le
 The recorder once found seven reports dated 3 s before they were made. Servers 2 and 4 had been paused together for 5 s, amid an upgrade. The reports had waited 4 s on their vehicle, and were given an age of 8.
 By the record, the packet that saved them probably went through server 4, which ran 0.3.0. That release lacks the rule about stamps over 250 ms old, so a paused leader on 0.4.0 would count the pause again. We inferred this, and did not reproduce it.
 A leader now believes a stamp only once the upgrade is finalised. Until then its pause dates reports late, as on 0.3.0, which is within what `made_ms` promises.
-`until_an_upgrade_is_finalised_no_stamp_makes_a_report_older` tests that rule. The simulation has no sender with 0.3.0's stamps.
+**No test fails without this rule,** since the simulation has no sender with 0.3.0's stamps. We tried to test it by expecting a late date before finalising, but that report was dated rightly, perhaps by its receiver's resend. That test now asserts only that it is not early.

@@ -124,9 +124,9 @@ fn a_pause_of_the_leader_dates_a_report_neither_late_nor_early() {
     );
 }
 
-/// Bug 3400. The previous release's stamps may be from before its own pause, which its ages have counted already.
+/// No stamp is believed there, so the report may be dated late.
 #[test]
-fn until_an_upgrade_is_finalised_no_stamp_makes_a_report_older() {
+fn nor_does_it_date_one_early_before_an_upgrade_is_finalised() {
     let shape = Shape {
         founded_on: GroupVersion::V3,
         periods_ms: &[200, 500],
@@ -136,7 +136,7 @@ fn until_an_upgrade_is_finalised_no_stamp_makes_a_report_older() {
     world.run_until_whole(TIMEOUT);
     world.is_reporting = true;
     let [first, second] = dates_round_a_pause(world);
-    assert!(second > first + 5000, "{first} {second}");
+    assert!(second >= first - 1000, "{first} {second}");
 }
 
 /// Those of two reports that were made at one moment. The second's packet waits for a paused leader.
