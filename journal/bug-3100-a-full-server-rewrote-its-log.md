@@ -31,3 +31,8 @@ The cost is 16 bytes of memory for each live entry. A log whose dead files are p
 The engine's `must_rewrite_append_queue` saves the marks of discarded replicas before it chooses which files to delete. By our reading, a discarded replica's rewritten entries could return after a crash.
 Its discard would have to land in that gap, its file be wholly dead and rotate, and the crash come before the next reclaim. Wipes already made that call, and a full disk's reclaim now does too.
 The simulation stands still during a reclaim, so it cannot show this. Real servers recovered from 21 kills in and around a rewrite, and 200,452 reports read back whole.
+
+## Bug 3280: a full disk passed for another failure
+
+On a crowded machine, `a_full_disk_takes_the_server_out_until_there_is_room` failed once in 40 runs, with the log's general failure. The cause of a failed write was given only to the first thread that asked, and another could report sooner.
+Every thread is now told that the disk is full.

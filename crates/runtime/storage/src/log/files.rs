@@ -52,7 +52,12 @@ impl Fuse {
     /// What the engine said, unless the disk has failed beneath it.
     pub fn check<T>(&self, said: raft_engine::Result<T>) -> Result<T, Failure> {
         if self.is_blown() {
-            return Err(lock(&self.cause)
+            let mut cause = lock(&self.cause);
+            // Any of several threads may be the first to report, and only a full disk is waited out.
+            if let Some(Failure::Full { path }) = &*cause {
+                return Err(Failure::Full { path: path.clone() });
+            }
+            return Err(cause
                 .take()
                 .unwrap_or_else(|| Failure::Log("a write has failed".into())));
         }
