@@ -12,3 +12,4 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `8a44f18f` | 32 cores, a fresh clone | 25 | 1,226, 1, 30 | A shard stayed degraded after `archive off`. That was a real fault, and a rare one: [a second cause of bug 83](bug-083-degraded-after-archive-off.md#a-second-cause) |
 | `638b449a` | 32 cores, at a load of 150 to 275 from other work | Stopped after 43 | 1,173, 1, 30 | A new unit test of the announcer failed every time, and had been mended meanwhile. Every job with servers had ended. The simulations and the models had had no cores, and were stopped |
 | `947edc21` | 32 cores, at a load of 115 to 170 from other work | Stopped after 34 | 1,238, 2, 30 | A script assumed that every shard had made a backup. The recorder repeated an `enroll` that had enrolled its van and asked for `register`. It also found seven reports with a `made_ms` that was 3 s early, which is [bug 3400](bug-1783-a-paused-server-dated-reports-late.md#bug-3400-too-early-beside-030) |
+| `e672aaa3` | 32 cores, with most builds done beforehand, and other work beside it | 24 | 1,240, 0, 30 | Nothing. It began one commit earlier, and that commit's one changed test was in place before the tests were built |
