@@ -31,6 +31,11 @@ pub fn check_since_v3<T: Value>(name: &str) {
     GroupVersion::V3.scope(|| check_file::<T>(Path::new("golden/0.3.0"), name));
 }
 
+/// Checks a stored `T` against `golden/v4/NAME.txt`, which has the first layout of group version 4, as commit 93bdb1ac wrote it.
+pub fn check_since_v4<T: Value>(name: &str) {
+    GroupVersion::V4.scope(|| check_file::<T>(Path::new("golden/v4"), name));
+}
+
 /// With `WRENFIELD_MAKE_GOLDEN=1`, a file that is missing is made first. Do that only with a release's own code.
 fn check_file<T: Value>(folder: &Path, name: &str) {
     let path = folder.join(format!("{name}.txt"));

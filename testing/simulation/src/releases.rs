@@ -15,11 +15,12 @@ use server::{Health, Outbox, Request};
 use crate::World;
 
 // What earlier releases can read. These are their numbers, and must not follow today's.
-const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23, 24]);
+const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23, 24, 25]);
 const MARKS: FormatNumbers<&str> = FormatNumbers([
     "wrenfield-v2",
     "wrenfield-v3",
     "wrenfield-v4",
+    "wrenfield-v5",
     "wrenfield-v5",
 ]);
 /// The latest version that the previous release knows.

@@ -20,11 +20,15 @@ pub enum GroupVersion {
     /// Those of release 0.3.0.
     V3 = 3,
     V4 = 4,
+    /// A second layout of version 4, for fields that were added once the first had been stored. Only containers name it:
+    /// a group on version 4 may write either, and no group is ever on this.
+    V4_1 = 5,
 }
 
 /// The numbers by which one kind of container names each group version, in order.
+/// What names a group's version, and not a layout, gives `V4_1` the number of `V4`.
 #[derive(Clone, Copy)]
-pub struct FormatNumbers<N>(pub [N; 4]);
+pub struct FormatNumbers<N>(pub [N; 5]);
 
 #[derive(Clone, Copy)]
 struct Scope {
@@ -84,8 +88,21 @@ impl GroupVersion {
         self.enter(false, encode)
     }
 
-    /// The earliest version that has room for `value`.
+    /// The version that a group must be on before it sends or stores `value`.
     pub fn needed_by(value: &impl Serialize) -> Self {
+        Self::layout_for(value).gate()
+    }
+
+    /// The version that a group must be on before it writes this layout.
+    fn gate(self) -> Self {
+        match self {
+            Self::V4_1 => Self::V4,
+            other => other,
+        }
+    }
+
+    /// The earliest layout that has room for `value`.
+    pub fn layout_for(value: &impl Serialize) -> Self {
         let measure = || postcard::experimental::serialized_size(value);
         // A field that one version leaves out may hold what needs a later one still.
         let mut version = Self::V1;
@@ -98,12 +115,12 @@ impl GroupVersion {
     /// Encodes `value` in the earliest version that has room for it. So a value that an earlier release signed, tagged
     /// or hashed is encoded again as the same bytes.
     pub fn encode(value: &impl Serialize) -> (Self, Vec<u8>) {
-        let version = Self::needed_by(value);
+        let version = Self::layout_for(value);
         let bytes = version.scope(|| postcard::to_stdvec(value));
         (version, bytes.expect("our types all encode"))
     }
 
-    /// Whether [`Self::needed_by`] is running. A serializer that compresses can then skip its work.
+    /// Whether [`Self::layout_for`] is running. A serializer that compresses can then skip its work.
     pub fn is_dry_run() -> bool {
         SCOPE.get().is_some_and(|scope| scope.is_dry_run)
     }
@@ -121,7 +138,7 @@ impl GroupVersion {
 
     fn enter<R>(self, is_dry_run: bool, code: impl FnOnce() -> R) -> Result<R, Self> {
         assert!(
-            self <= LATEST_ALLOWED.get(),
+            self.gate() <= LATEST_ALLOWED.get(),
             "a value of {self} was sent or stored before the upgrade was finalised"
         );
         let _outer = Outer(SCOPE.replace(Some(Scope {
@@ -157,8 +174,8 @@ impl<N: Copy + PartialEq> FormatNumbers<N> {
 
     /// `None` for a number that this release does not know.
     pub fn version_of(self, number: N) -> Option<GroupVersion> {
-        use GroupVersion::{V1, V2, V3, V4};
-        [V1, V2, V3, V4]
+        use GroupVersion::{V1, V2, V3, V4, V4_1};
+        [V1, V2, V3, V4, V4_1]
             .into_iter()
             .find(|&version| self.of(version) == number)
     }
@@ -166,7 +183,7 @@ impl<N: Copy + PartialEq> FormatNumbers<N> {
 
 impl From<GroupVersion> for u8 {
     fn from(version: GroupVersion) -> Self {
-        version as u8
+        FormatNumbers([1, 2, 3, 4, 41]).of(version)
     }
 }
 
@@ -174,13 +191,13 @@ impl TryFrom<u8> for GroupVersion {
     type Error = String;
 
     fn try_from(number: u8) -> Result<Self, String> {
-        (FormatNumbers([1, 2, 3, 4]).version_of(number))
+        (FormatNumbers([1, 2, 3, 4, 4]).version_of(number))
             .ok_or_else(|| format!("this wrenfield does not know group version {number}"))
     }
 }
 
 impl fmt::Display for GroupVersion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "group version {}", *self as u8)
+        write!(f, "group version {}", self.gate() as u8)
     }
 }

@@ -69,6 +69,7 @@ macro_rules! adapters {
 adapters!(since_v2, V2);
 adapters!(since_v3, V3);
 adapters!(since_v4, V4);
+adapters!(since_v4_1, V4_1);
 
 #[cfg(test)]
 mod tests {
@@ -160,6 +161,24 @@ mod tests {
         #[derive(Serialize)]
         struct Outer(#[serde(with = "since_v2")] Inner);
         assert_eq!(GroupVersion::needed_by(&Outer(Inner(1))), V3);
+    }
+
+    #[test]
+    fn the_second_layout_of_version_4_leaves_the_first_as_it_was_and_has_the_same_gate() {
+        use GroupVersion::{V4, V4_1};
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Grown(
+            #[serde(with = "since_v4")] u8,
+            #[serde(with = "since_v4_1")] u8,
+        );
+        V4.forbid_later_on_this_thread();
+        for (value, layout, bytes) in [(Grown(1, 0), V4, vec![1]), (Grown(0, 2), V4_1, vec![0, 2])]
+        {
+            assert_eq!(GroupVersion::encode(&value), (layout, bytes.clone()));
+            assert_eq!(GroupVersion::needed_by(&value), V4);
+            assert_eq!(layout.scope(|| postcard::from_bytes(&bytes)), Ok(value));
+        }
+        assert!(GroupVersion::try_from(u8::from(V4_1)).is_err());
     }
 
     #[test]

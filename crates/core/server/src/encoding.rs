@@ -61,7 +61,7 @@ pub(crate) fn to_versioned_from(
     formats: FormatNumbers<u8>,
     value: &impl Serialize,
 ) -> Bytes {
-    let version = GroupVersion::needed_by(value).max(earliest);
+    let version = GroupVersion::layout_for(value).max(earliest);
     version.scope(|| to_bytes(&(formats.of(version), value)))
 }
 

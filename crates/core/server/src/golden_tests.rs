@@ -36,3 +36,18 @@ fn frames_keep_their_formats() {
     golden::check::<Message>("message");
     golden::check_since_v3::<crate::messages::Forwarded<'static>>("forwarded");
 }
+
+#[test]
+fn what_version_4_first_stored_keeps_its_format() {
+    use golden::check_since_v4 as check;
+    check::<SavedDirectory>("directory");
+    check::<(RestoredAs, Bootstrapped, InitialVoters)>("statements");
+    check::<State>("state");
+    check::<Command>("command");
+    check::<Erasures>("erasures");
+    check::<(Checkpoint, u64, LogId)>("checkpoint");
+    check::<Backup<()>>("backup");
+    check::<Provenance>("provenance");
+    check::<Proofs>("proofs");
+    check::<crate::Footprint>("footprint");
+}

@@ -188,5 +188,6 @@ mod tests {
     #[test]
     fn a_backups_file_keeps_its_format() {
         golden::check_since_v3::<Stored>("stored-backup");
+        golden::check_since_v4::<Stored>("stored-backup");
     }
 }

@@ -107,17 +107,34 @@ fn decompress(old: &[u8], patch: &[u8]) -> Option<Bytes> {
     (read <= most).then(|| new.into())
 }
 
-/// As in a patch, or in the control group's log. A valid directory's own format has room for it, and is its first field.
+/// What goes before a directory that needs [`GroupVersion::V4_1`]. Any other begins with its format, which is never this.
+const SECOND_LAYOUT: u8 = 0x7f;
+
+/// As in a patch, or in the control group's log.
 pub(crate) fn encode(directory: &Directory) -> Bytes {
-    (directory.group_version()).scope(|| encoding::to_bytes(directory))
+    match (directory.group_version()).try_scope(|| encoding::to_bytes(directory)) {
+        Ok(encoded) => encoded,
+        Err(_) => {
+            assert_eq!(directory.group_version(), GroupVersion::V4);
+            GroupVersion::V4_1.scope(|| encoding::to_bytes(&(SECOND_LAYOUT, directory)))
+        }
+    }
 }
 
 pub(crate) fn version_of(encoded: &Bytes) -> Option<GroupVersion> {
-    Directory::FORMATS.version_of(encoding::take(&mut encoded.clone())?)
+    match encoded.first() {
+        Some(&SECOND_LAYOUT) => Some(GroupVersion::V4_1),
+        _ => Directory::FORMATS.version_of(encoding::take(&mut encoded.clone())?),
+    }
 }
 
-pub(crate) fn decode(mut encoded: Bytes) -> Option<Directory> {
-    version_of(&encoded)?.scope(|| encoding::take(&mut encoded))
+pub(crate) fn decode(encoded: Bytes) -> Option<Directory> {
+    let version = version_of(&encoded)?;
+    let mut fields = encoded.slice(usize::from(version == GroupVersion::V4_1)..);
+    let directory: Directory = version.scope(|| encoding::take(&mut fields))?;
+    // `encode` could not write any other again.
+    (version < GroupVersion::V4_1 || directory.group_version() == GroupVersion::V4)
+        .then_some(directory)
 }
 
 #[cfg(test)]

@@ -213,5 +213,6 @@ mod tests {
     #[test]
     fn the_file_keeps_its_format() {
         golden::check_since_v3::<Saved>("checkpoint-file");
+        golden::check_since_v4::<Saved>("checkpoint-file");
     }
 }

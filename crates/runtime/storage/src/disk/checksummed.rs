@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Failure, error::is_unreadable};
 
-pub const FORMATS: FormatNumbers<u32> = FormatNumbers([12, 13, 14, 15]);
+pub const FORMATS: FormatNumbers<u32> = FormatNumbers([12, 13, 14, 15, 16]);
 /// Enough for what is encoded at every write of the log.
 const USUAL_BYTES: usize = 512;
 const PIECE_BYTES: usize = 512 << 10;
@@ -39,7 +39,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn encode_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    let (start, version) = (bytes.len(), GroupVersion::needed_by(value));
+    let (start, version) = (bytes.len(), GroupVersion::layout_for(value));
     bytes.reserve(USUAL_BYTES);
     bytes.extend(FORMATS.of(version).to_le_bytes());
     (version.scope(|| postcard::to_io(value, &mut bytes))).expect("our types all serialize");
@@ -57,7 +57,7 @@ fn encode_in_pieces(
         checksum: Xxh3::new(),
         outcome: Ok(()),
     };
-    let version = GroupVersion::needed_by(value);
+    let version = GroupVersion::layout_for(value);
     pieces.add(&FORMATS.of(version).to_le_bytes());
     version
         .scope(|| postcard::serialize_with_flavor(value, pieces))

@@ -177,5 +177,6 @@ mod tests {
     #[test]
     fn the_file_keeps_its_format() {
         golden::check_since_v3::<Contents>("overtaken");
+        golden::check_since_v4::<Contents>("overtaken");
     }
 }

@@ -454,5 +454,6 @@ mod tests {
     #[test]
     fn the_record_keeps_its_format() {
         golden::check::<Record>("scrubbed");
+        golden::check_since_v4::<Record>("scrubbed");
     }
 }
