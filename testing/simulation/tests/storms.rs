@@ -29,6 +29,10 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
         tally.rollbacks > 0 && tally.finalisations > 0 && tally.migrations > 0,
         "no upgrade was tried: {tally:?}"
     );
+    assert!(
+        tally.parities_merged > 0,
+        "no holder of parity merged for itself: {tally:?}"
+    );
     assert!(tally.splits > 0, "no shard split: {tally:?}");
     assert!(
         tally.former_voters > 0,

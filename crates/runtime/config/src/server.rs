@@ -101,6 +101,11 @@ pub struct Tuning {
     // much memory. Turn it on when the log asks for it. See journal/bug-1578-a-very-large-shard-took-no-replica.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_checkpoint_mib: Option<usize>,
+    /// Whether this server fetches what it needs for a compaction's parity, and does not keep that from each flush.
+    // It writes an eighth less to the disks. Off by default, since it sends half as much again between sites. Turn it
+    // on where that is free and disks are the limit. See journal/compaction-without-the-network.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub fetch_to_compact: bool,
 }
 
 impl Default for Tuning {
@@ -113,6 +118,7 @@ impl Default for Tuning {
             stop_within_s: None,
             capacity_mib: None,
             max_checkpoint_mib: None,
+            fetch_to_compact: false,
         }
     }
 }
@@ -202,6 +208,7 @@ impl Config {
             stop_within_s,
             capacity_mib,
             max_checkpoint_mib,
+            fetch_to_compact: _,
         } = self.tuning;
         let rules = [
             (

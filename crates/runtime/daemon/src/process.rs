@@ -77,7 +77,10 @@ impl Process {
             .tuning
             .capacity_mib
             .map(|mib| mib.saturating_mul(1 << 20));
-        let mut tuning = storage::Tuning::default();
+        let mut tuning = storage::Tuning {
+            keeps_inputs: !config.tuning.fetch_to_compact,
+            ..Default::default()
+        };
         if let Some(mib) = config.tuning.max_checkpoint_mib {
             tuning.checkpoint_limit.0 = mib.saturating_mul(1 << 20);
         }

@@ -4,13 +4,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use bytes::Bytes;
-use directory::{Description, Piece, PieceId, SegmentId};
+use directory::{Description, Piece, PieceId, Pieces, SegmentId};
 use host::{
     fs,
     sync::{Mutex, MutexGuard},
@@ -19,7 +18,9 @@ use wire::ShardId;
 
 use crate::{
     CheckedPiece, Error, NewFile, Pace, ReadAt, Source, WriteError, create_folder,
-    source::LocalFile, sync_folder,
+    inputs::{INPUT, Inputs},
+    source::LocalFile,
+    sync_folder, unless_gone,
 };
 
 const DAMAGED: &str = "damaged";
@@ -46,6 +47,7 @@ pub struct Folder {
     spares: Mutex<BTreeSet<(PieceId, PathBuf)>>,
     /// Those that may have an unfinished copy, and its file.
     copies: Mutex<BTreeSet<(PieceId, PathBuf)>>,
+    inputs: Inputs,
     /// Held while files are renamed or deleted, which is too slow to do under `pieces`.
     changing: Mutex<OnChange>,
 }
@@ -99,7 +101,7 @@ impl Folder {
         let mut damaged = BTreeSet::from_iter(of_kind(DAMAGED)?.into_iter().map(|(id, _)| id));
         damaged.retain(|id| !pieces.pieces.contains_key(id));
         let (pieces, unreadable) = (Mutex::new(pieces), Mutex::new(unreadable));
-        Ok(Self {
+        let folder = Self {
             path: path.to_owned(),
             shard,
             pieces,
@@ -108,8 +110,11 @@ impl Folder {
             replacements: Mutex::default(),
             spares: Mutex::new(of_kind(SPARE)?.into_iter().collect()),
             copies: Mutex::new(of_kind(PARTIAL)?.into_iter().collect()),
+            inputs: Inputs::of(path, of_kind(INPUT)?.into_iter().map(|(id, _)| id)),
             changing: Mutex::new(on_change),
-        })
+        };
+        folder.delete_inputs(|segment| !folder.has_parity_of(segment))?;
+        Ok(folder)
     }
 
     pub fn path(&self) -> &Path {
@@ -238,6 +243,42 @@ impl Folder {
                 .collect(),
         );
         Ok(())
+    }
+
+    pub fn inputs(&self) -> &Inputs {
+        &self.inputs
+    }
+
+    /// Keeps a part that is `bytes` long as one of the [`Inputs`], unless its segment's parity has gone meanwhile.
+    pub fn add_input(&self, id: PieceId, bytes: u64, file: NewFile) -> Result<(), WriteError> {
+        let _changing = locked(&self.changing);
+        match self.has_parity_of(id.segment) {
+            true => self.inputs.add(id, bytes, file),
+            false => Ok(()),
+        }
+    }
+
+    pub fn delete_inputs(&self, is_doomed: impl Fn(SegmentId) -> bool) -> Result<(), WriteError> {
+        for segment in self.inputs.segments() {
+            if is_doomed(segment) {
+                let _changing = locked(&self.changing);
+                self.inputs.delete(segment)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_parity_of(&self, segment: SegmentId) -> bool {
+        let mut parity = (Pieces::ALL - Pieces::PARTS).iter();
+        parity.any(|piece| self.description(PieceId { segment, piece }).is_some())
+    }
+
+    /// Call whenever a piece stops being listed. Returns how many bytes it freed.
+    fn delete_inputs_after(&self, PieceId { segment, .. }: PieceId) -> Result<u64, WriteError> {
+        match self.has_parity_of(segment) {
+            true => Ok(0),
+            false => self.inputs.delete(segment),
+        }
     }
 
     /// The file for a piece whose bytes come from elsewhere, and how many an earlier attempt left in it.
@@ -393,8 +434,9 @@ impl Folder {
         self.forget_trouble(id);
         locked(&self.replacements).remove(&id);
         unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
+        let input_bytes = self.delete_inputs_after(id)?;
         on_change(vec![(id, None)]);
-        Ok(description.map_or(0, |it| it.bytes))
+        Ok(description.map_or(0, |it| it.bytes) + input_bytes)
     }
 
     /// Stops listing the piece that `error` says is damaged or unreadable, if it does. Returns whether it was here.
@@ -418,6 +460,7 @@ impl Folder {
                 locked(&self.unreadable).insert(*id);
             }
         }
+        self.delete_inputs_after(*id)?;
         on_change(vec![(*id, None)]);
         Ok(true)
     }
@@ -538,16 +581,6 @@ fn move_aside(path: &Path, why: &str) -> Result<(), WriteError> {
 
 fn log_unreadable(path: &Path, why: &dyn std::error::Error) {
     tracing::error!(file = %path.display(), "a piece of history is unreadable ({why}); it will be rebuilt");
-}
-
-fn unless_gone(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| {
-        if error.kind() == io::ErrorKind::NotFound {
-            Ok(())
-        } else {
-            Err(error)
-        }
-    })
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

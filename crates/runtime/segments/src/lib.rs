@@ -10,9 +10,11 @@
 //! 0000000000-0000000031-2-0.parquet   0000000032-0000000032-2-0.parquet   0000000033-0000000033-2p1-0.parquet
 //! ```
 
+mod compaction;
 mod error;
 mod export;
 mod folder;
+mod inputs;
 mod merge;
 mod new_file;
 mod parity;
@@ -22,12 +24,15 @@ mod remnants;
 mod segment;
 mod source;
 
+pub use compaction::{Filter, Merge, Uncoded, write_parity_of};
 pub use error::{Error, WriteError};
 pub use export::Export;
 pub use folder::{
     Folder, OnChange, file_name, files_in, id_of, pieces_in, read_remnant, source_at, source_in,
 };
+pub use inputs::Inputs;
 pub use merge::{interleave, interleave_numbered};
+use new_file::unless_gone;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use parity::{derive, derive_part};
 pub use piece::CheckedPiece;

@@ -105,6 +105,11 @@ impl NewFile {
     pub(crate) fn rename(mut self, path: &Path) -> Result<(), WriteError> {
         self.delete_on_drop = true;
         self.file.sync_data().map_err(WriteError::at(path))?;
+        self.rename_unsynced(path)
+    }
+
+    /// A power cut may leave anything at `path`.
+    pub(crate) fn rename_unsynced(mut self, path: &Path) -> Result<(), WriteError> {
         fs::rename(&self.temporary, path).map_err(WriteError::at(path))?;
         self.delete_on_drop = false;
         Ok(())
@@ -182,6 +187,16 @@ pub fn sync_folder(folder: &Path) -> Result<(), WriteError> {
     File::open(folder)
         .and_then(|folder| folder.sync_all())
         .map_err(WriteError::at(folder))
+}
+
+pub(crate) fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| {
+        if error.kind() == io::ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }
 
 fn parent(path: &Path) -> &Path {

@@ -176,12 +176,12 @@ pub(crate) fn read_unchecked(
 }
 
 /// How many of a parity file's bytes are parity.
-fn parity_bytes(file_bytes: u64) -> u64 {
+pub(crate) fn parity_bytes(file_bytes: u64) -> u64 {
     let framed = file_bytes.saturating_sub(HEADER_BYTES);
     framed.saturating_sub(framed.div_ceil(FRAMED_BYTES) * CHECKSUM_BYTES as u64)
 }
 
-fn header(shard: ShardId, id: PieceId, description: Description) -> Vec<u8> {
+pub(crate) fn header(shard: ShardId, id: PieceId, description: Description) -> Vec<u8> {
     let frame = [*MAGIC, VERSION.to_le_bytes()].concat();
     let mut bytes =
         postcard::to_extend(&(shard, id, description), frame).expect("a Vec takes any length");
@@ -193,6 +193,17 @@ fn header(shard: ShardId, id: PieceId, description: Description) -> Vec<u8> {
 /// It depends on the file and the place too, so a block that is intact but misplaced fails.
 fn checksum(file: Description, block: u64, parity: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(parity, file.fingerprint ^ block).to_le_bytes()
+}
+
+/// Puts a checksum after each block of `parity`, of which the first is block `first` of the file.
+pub(crate) fn frame(file: Description, first: u64, parity: &[u8]) -> Vec<u8> {
+    let blocks = parity.chunks(BLOCK_BYTES as usize);
+    let mut framed = Vec::with_capacity(blocks.len() * FRAMED_BYTES as usize);
+    for (block, parity) in (first..).zip(blocks) {
+        framed.extend_from_slice(parity);
+        framed.extend_from_slice(&checksum(file, block, parity));
+    }
+    framed
 }
 
 /// The blocks that a range of a parity file lies in, not counting its header.
@@ -230,11 +241,7 @@ impl ReadAt for Framed<'_> {
             self.parity.bytes.min(blocks.end * BLOCK_BYTES),
         );
         let parity = self.parity.read_at(start, (end - start) as usize)?;
-        let mut framed = Vec::with_capacity(((blocks.end - blocks.start) * FRAMED_BYTES) as usize);
-        for (block, parity) in blocks.zip(parity.chunks(BLOCK_BYTES as usize)) {
-            framed.extend_from_slice(parity);
-            framed.extend_from_slice(&checksum(self.description, block, parity));
-        }
+        let framed = frame(self.description, blocks.start, &parity);
         Ok(cut_out(&self.header, framed.into(), offset, len))
     }
 }

@@ -39,6 +39,17 @@ pub trait ReadAt: Sync {
 
 pub type Source<'a> = Box<dyn ReadAt + 'a>;
 
+/// So that several readers can share one open file.
+impl ReadAt for &dyn ReadAt {
+    fn bytes(&self) -> u64 {
+        (**self).bytes()
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        (**self).read_at(offset, len)
+    }
+}
+
 impl ReadAt for Bytes {
     fn bytes(&self) -> u64 {
         self.len() as u64

@@ -225,11 +225,12 @@ fn carry_out(
             let pace = flush::pace(
                 flush::bytes_per_s(&flush.entries),
                 &shared.io_pacer,
-                priority,
+                &priority,
             );
+            let is_behind = || !matches!(priority(), Priority::Background);
             Some(Done::Flushed {
                 shard,
-                checkpoint: flush::write(folder, &flush, segment, pieces, shared, pace)?,
+                checkpoint: flush::write(folder, &flush, segment, pieces, shared, pace, is_behind)?,
             })
         }
         Job::SetLogAside {

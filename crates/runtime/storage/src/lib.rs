@@ -260,6 +260,11 @@ impl Storage {
     pub fn status(&self) -> StorageStatus {
         status::of(&self.shared)
     }
+
+    /// How many pieces of parity it has compacted from what was on its own disk, since it was opened.
+    pub fn parities_merged(&self) -> u64 {
+        (self.shared.parities_merged).load(std::sync::atomic::Ordering::Relaxed)
+    }
 }
 
 fn start_upkeep(shared: &Arc<Shared>) -> Threads {

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -41,6 +41,8 @@ pub struct Shared {
     pub searches: Mutex<Searches>,
     pub session_filters: SessionFilters,
     pub tasks: Mutex<Tasks>,
+    /// Pieces of parity that were compacted from this disk's own inputs.
+    pub parities_merged: AtomicU64,
     pub wipes: Mutex<Wipes>,
     pub disk_states: Mutex<BTreeMap<LogId, DiskState>>,
     pub copy_limits: Limits,
@@ -76,6 +78,7 @@ impl Shared {
             archive: ArchiveClient::default(),
             buffers: Buffers::default(),
             tasks: Mutex::default(),
+            parities_merged: AtomicU64::new(0),
             wipes: Mutex::default(),
             disk_states: Mutex::default(),
             copy_limits,

@@ -1,4 +1,4 @@
-//! Sizes and intervals that no operator sets, but for one. The simulation shrinks them, so that in a minute a few
+//! Sizes and intervals that no operator sets, but for two. The simulation shrinks them, so that in a minute a few
 //! kilobytes meet all that a server's gigabytes meet in a day.
 
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub struct Tuning {
     pub answers_roll_calls: bool,
     /// An operator may raise it.
     pub checkpoint_limit: CheckpointLimit,
+    /// Whether a holder of parity keeps what it needs to compact without its peers. An operator may turn it off.
+    pub keeps_inputs: bool,
 }
 
 impl Default for Tuning {
@@ -60,6 +62,7 @@ impl Default for Tuning {
             layout_bytes_apart: 16 << 10,
             answers_roll_calls: true,
             checkpoint_limit: CheckpointLimit::USUAL,
+            keeps_inputs: true,
         }
     }
 }

@@ -83,7 +83,7 @@ impl<'a> Writer<'a, BufWriter<NewFile>> {
     /// For reports that come from `inputs`.
     pub fn create_for(folder: &'a Path, inputs: &[Part<'_>]) -> Result<Self, WriteError> {
         let file = BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?);
-        Self::with_makings(file, folder, inputs.iter().any(Part::has_makings))
+        Self::for_inputs(file, folder, inputs)
     }
 
     pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
@@ -104,6 +104,16 @@ impl<'a> Writer<'a, BufWriter<NewFile>> {
 impl<'a, S: Sink> Writer<'a, S> {
     pub fn new(sink: S, folder: &'a Path) -> Result<Self, WriteError> {
         Self::with_makings(sink, folder, false)
+    }
+
+    /// For reports that come from `inputs`. Every sink gets the same bytes, which a compaction's parity rests on.
+    pub fn for_inputs(sink: S, folder: &'a Path, inputs: &[Part<'_>]) -> Result<Self, WriteError> {
+        Self::with_makings(sink, folder, inputs.iter().any(Part::has_makings))
+    }
+
+    /// It may lack the last few bytes that have been written.
+    pub(crate) fn sink_mut(&mut self) -> &mut S {
+        self.parquet.inner_mut()
     }
 
     /// Unless it `has_makings` it keeps none, and is laid out as release 0.1.0 had it.

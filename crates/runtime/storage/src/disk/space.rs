@@ -7,7 +7,7 @@ use host::time::Instant;
 use types::DiskStatus;
 
 use super::forecast::{Forecast, Growth, Sample};
-use crate::{Failure, lock, shared::Shared};
+use crate::{Failure, lock, pieces::inputs, shared::Shared};
 
 /// No server writes a gigabyte a second, so with this much to go a look each second is soon enough.
 const FAR_FROM_LOW_BYTES: u64 = 2 << 30;
@@ -50,6 +50,13 @@ pub fn keep_measuring(shared: &Shared) {
 /// Returns how soon to measure again.
 fn measure(shared: &Shared, record: &mut Record) -> Result<Duration, Failure> {
     let (now, data_dir) = (Instant::now(), &shared.data_dir);
+    let mut input_bytes = 0;
+    for replica in shared.replicas() {
+        if let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) {
+            inputs::make_room(shared, folder)?;
+            input_bytes += folder.inputs().bytes();
+        }
+    }
     let is_sample_due = record
         .sampled_at
         .is_none_or(|at| now >= at + SAMPLE_INTERVAL);
@@ -61,7 +68,8 @@ fn measure(shared: &Shared, record: &mut Record) -> Result<Duration, Failure> {
         record.sampled_at = Some(now);
         record.growth.add(Sample {
             at: now - record.began,
-            used_bytes,
+            // They give way before the disk is low.
+            used_bytes: used_bytes.saturating_sub(input_bytes),
             log_bytes: data_dir.count_log_bytes(),
         });
     }

@@ -9,6 +9,7 @@ use host::sync::Mutex;
 use segments::{Folder, NewFile, Source, WriteError, Writer};
 use server::{Checkpoint, Flush, LoggedReport, reports_in};
 
+use super::inputs;
 use crate::{
     lock,
     pacing::{IoPacer, Throttle},
@@ -65,6 +66,7 @@ pub fn bytes_per_s(entries: &[Bytes]) -> u64 {
 ///
 /// A holder of parity encodes all three parts for itself, so nothing crosses the network. If its build
 /// encodes them differently from their holders', the leader sees that and has the parity made again.
+/// It then keeps two of them as [`inputs`], unless the disk `is_behind`.
 pub fn write(
     folder: &Folder,
     flush: &Flush,
@@ -72,6 +74,7 @@ pub fn write(
     pieces: Pieces,
     shared: &Shared,
     pace: impl Fn(u64),
+    is_behind: impl Fn() -> bool,
 ) -> Result<Checkpoint, segments::Error> {
     let needed = if Pieces::PARTS.contains(pieces) {
         pieces
@@ -81,6 +84,16 @@ pub fn write(
     let (checkpoint, parts) = encode(folder, flush, segment, needed, shared)?;
     let descriptions = parts.each_ref().map(|(_, description)| *description);
     let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
+    let write = |source: Source| {
+        let mut file = NewFile::create(folder.path())?;
+        for offset in (0..source.bytes()).step_by(WRITE_BYTES) {
+            let bytes =
+                source.read_at(offset, WRITE_BYTES.min((source.bytes() - offset) as usize))?;
+            file.append(&bytes)?;
+            pace(bytes.len() as u64);
+        }
+        Ok::<_, segments::Error>(file)
+    };
     let mut files = Vec::new();
     for piece in pieces.iter() {
         let id = PieceId { segment, piece };
@@ -94,16 +107,19 @@ pub fn write(
                 false,
             ),
         };
-        let mut file = NewFile::create(folder.path())?;
-        for offset in (0..source.bytes()).step_by(WRITE_BYTES) {
-            let bytes =
-                source.read_at(offset, WRITE_BYTES.min((source.bytes() - offset) as usize))?;
-            file.append(&bytes)?;
-            pace(bytes.len() as u64);
-        }
-        files.push((id, piece.description(&descriptions), file));
+        files.push((id, piece.description(&descriptions), write(source)?));
     }
     folder.add_all(files)?;
+    // These come last, so that the flush's durable mark does not wait for them.
+    for piece in inputs::KEPT {
+        let bytes = descriptions[piece.index()].bytes;
+        if !Pieces::PARTS.contains(pieces)
+            && !is_behind()
+            && inputs::are_wanted(shared, folder, bytes)
+        {
+            folder.add_input(PieceId { segment, piece }, bytes, write(part(piece))?)?;
+        }
+    }
     parts
         .into_iter()
         .for_each(|(bytes, _)| shared.buffers.put_back(bytes));

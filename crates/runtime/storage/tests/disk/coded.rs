@@ -271,7 +271,11 @@ fn a_part_that_decodes_to_other_bytes_than_were_marked_durable_is_never_uploaded
 
 #[test]
 fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_loses_nothing() {
-    let (mut disks, mut manifest) = coded();
+    let (_, mut disks) = group();
+    // So that it must fetch the parts.
+    disks[3].tuning.keeps_inputs = false;
+    disks[3].restart();
+    let (mut disks, mut manifest) = coded_on(disks, FLUSHES);
     let segment = part(0, FLUSHES - 1).segment;
     let id = |number| PieceId {
         segment,
@@ -540,7 +544,8 @@ fn a_piece_that_was_replaced_just_before_a_durable_mark_named_it_comes_back_with
     eventually(|| (disks[3].description(id) == before).then_some(()));
     assert!(disks[3].can_read(FLUSHES));
     let files = fs::read_dir(disks[3].path("shards/0")).unwrap();
-    assert_eq!(files.count() as u64, FLUSHES);
+    // Each flush's parity and its two inputs, and no spare.
+    assert_eq!(files.count() as u64, 3 * FLUSHES);
 }
 
 #[test]

@@ -121,6 +121,7 @@ pub struct Disk {
     /// For its next start.
     pub copy_bytes_per_s: u64,
     pub tuning: Tuning,
+    pub capacity_bytes: Option<u64>,
     /// As the server would know them.
     pieces: Arc<Mutex<BTreeMap<PieceId, Description>>>,
     folder: TempDir,
@@ -169,6 +170,7 @@ impl Disk {
             batches: 0,
             copy_bytes_per_s: 1 << 30,
             tuning: Tuning::default(),
+            capacity_bytes: None,
             pieces: Arc::default(),
             folder,
         };
@@ -231,7 +233,9 @@ impl Disk {
 
     /// Waits, since a copy that was being served holds the lock until it sees that we have stopped.
     pub fn lock(&self) -> DataDir {
-        eventually(|| DataDir::lock(self.folder.path(), 1, self.id).ok()).with_tuning(self.tuning)
+        eventually(|| DataDir::lock(self.folder.path(), 1, self.id).ok())
+            .with_capacity(self.capacity_bytes)
+            .with_tuning(self.tuning)
     }
 
     pub fn storage(&self) -> &Storage {

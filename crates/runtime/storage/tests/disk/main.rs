@@ -7,6 +7,7 @@ mod copies;
 mod data_dir;
 mod failures;
 mod group;
+mod inputs;
 mod jobs;
 mod log;
 mod reads;
