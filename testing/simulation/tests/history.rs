@@ -14,11 +14,15 @@ const fn seconds(seconds: u64) -> Duration {
 const BUSY: usize = 2;
 
 fn with_history(sites: usize) -> (World, [ServerId; 5]) {
+    with_history_in(Shape::calm(sites, 1, 8))
+}
+
+fn with_history_in(shape: Shape) -> (World, [ServerId; 5]) {
     let mut world = World::new(
         1,
         Shape {
             flush_bytes: 4 << 10,
-            ..Shape::calm(sites, 1, 8)
+            ..shape
         },
     );
     world.run_until_whole(seconds(10));
@@ -66,8 +70,33 @@ fn history_is_converted_to_whichever_redundancy_an_operator_asks_for() {
 }
 
 #[test]
-fn a_compaction_that_merges_is_counted_between_sites_as_two_copies_of_its_parts() {
+fn compactions_send_nothing_between_sites_and_their_parity_outlives_two_holders_of_parts() {
     let (mut world, voters) = with_history(5);
+
+    assert_eq!(files_a_segment(&mut world, voters), [1; 5]);
+
+    assert!(world.parities_merged() >= 4);
+    assert_eq!(
+        world.count(|it| it.bytes_between_sites[Purpose::Compaction]),
+        0
+    );
+    let shard = world.session_of(BUSY).prefix().root();
+    let has_a_part = |server: &ServerId| {
+        let mut pieces = world.pieces_on(*server).into_iter();
+        pieces.any(|(of, id)| of == shard && id.piece.is_part())
+    };
+    for server in Vec::from_iter(voters.into_iter().filter(has_a_part).take(2)) {
+        world.inflict(Fault::Restart(server, OnDisk::Empty));
+    }
+    assert_eq!(files_a_segment(&mut world, voters), [1; 5]);
+}
+
+#[test]
+fn a_compaction_that_fetches_is_counted_between_sites_as_two_copies_of_its_parts() {
+    let (mut world, voters) = with_history_in(Shape {
+        keeps_inputs: false,
+        ..Shape::calm(5, 1, 8)
+    });
     world.is_reporting = false;
     world.run_until_acked(seconds(10));
     let counted = |world: &World, purpose| world.count(|it| it.bytes_between_sites[purpose]);
