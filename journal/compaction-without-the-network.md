@@ -69,7 +69,17 @@ Nothing counts on an input, and no format, message or manifest has changed. Inpu
 
 ## What it gives
 
-RESULTS
+One run each of a development build, side by side on an overloaded machine, with ext4 in memory. So only the bytes count. Every check held.
+
+| `between-sites`, for each report of 113 bytes | Aim | With `fetch_to_compact` | By default | |
+|---|---|---|---|---|
+| Bytes between sites | 540 | 742 | 523 | Met |
+| Of those, to compact | | 236 | 0 | |
+| Bytes written for each of payload | 8.2 | 9.2 | 10.6 | **Missed** |
+| Bytes kept | No more | 197 | 197 | Met |
+
+Those leave out TLS, TCP and IP. With them the default sent 544. The runs had 17 and 15 elections, and the rest of the difference between them is in their frames.
+Peak memory was 261 and 256 MiB. The drill's CPU figure ends before most of the compaction, so what the two further merges cost was not measured.
 
 ## Wrong guesses
 

@@ -102,7 +102,7 @@ pub struct Tuning {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_checkpoint_mib: Option<usize>,
     /// Whether this server fetches what it needs for a compaction's parity, and does not keep that from each flush.
-    // It writes an eighth less to the disks. Off by default, since it sends half as much again between sites. Turn it
+    // It writes a seventh less to the disks. Off by default, since it sends two fifths more between sites. Turn it
     // on where that is free and disks are the limit. See journal/compaction-without-the-network.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub fetch_to_compact: bool,
