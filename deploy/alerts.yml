@@ -298,6 +298,12 @@ groups:
         annotations:
           summary: "The socket of {{ $labels.instance }} keeps overflowing. `wrenfield status` says if its buffer is small; otherwise it lacks CPU."
 
+      - alert: WrenfieldAuditLinesLost
+        expr: increase(wrenfield_audit_lines_lost_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has answered calls that are not in its audit log. Check that log's disk, or whatever reads it."
+
       - alert: WrenfieldNoRestartProof
         expr: wrenfield_restart_proof_kept == 0
         for: 10m

@@ -49,6 +49,13 @@ pub struct Config {
     /// From the [`ANYCAST_FILE`] beside this one, if there is one.
     #[serde(skip)]
     pub anycast: Anycast,
+    /// Where to answer load balancers in plain HTTP. This and the next come from flags, since earlier releases would
+    /// refuse a file that had them.
+    #[serde(skip)]
+    pub health_listen: Option<SocketAddr>,
+    /// Where to write a line for each call to the API.
+    #[serde(skip)]
+    pub audit_log: Option<PathBuf>,
 }
 
 /// Where to bind. Others reach this server at the addresses in the directory, which may differ.
@@ -187,7 +194,8 @@ impl Config {
 
     /// The longest that a graceful stop may take. Unless it is set, only a server that has routes waits for them.
     pub fn stop_within(&self) -> Duration {
-        let usual = match self.anycast.is_empty() && self.behind_router.is_none() {
+        let is_steered = self.behind_router.is_some() || self.health_listen.is_some();
+        let usual = match self.anycast.is_empty() && !is_steered {
             true => DIRECT_STOP_S,
             false => ROUTED_STOP_S,
         };

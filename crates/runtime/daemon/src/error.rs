@@ -28,6 +28,12 @@ pub enum Error {
         address: SocketAddr,
         cause: io::Error,
     },
+    #[error("cannot listen on {0}: {1}; {advice}, or change --health-listen", advice = advice(.1))]
+    HealthPort(SocketAddr, io::Error),
+    #[error(
+        "cannot open the audit log {0}: {1}; give --audit-log a file in a folder that this user can write, or `-`"
+    )]
+    AuditLog(PathBuf, io::Error),
     #[error(transparent)]
     Storage(#[from] storage::OpenError),
     #[error(

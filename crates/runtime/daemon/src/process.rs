@@ -114,7 +114,13 @@ impl Process {
         let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
 
         vehicles.register(pacer.registry(), VEHICLES)?;
-        let api = http::Api::start(api_listener, &credentials, inbox.sender())?;
+        let health_port = |at| bind(at).map_err(|cause| Error::HealthPort(at, cause));
+        let audit_log = |at| http::AuditFile::open(at).map_err(|it| Error::AuditLog(at.into(), it));
+        let extras = http::Extras {
+            health_port: config.health_listen.map(health_port).transpose()?,
+            audit_log: config.audit_log.as_deref().map(audit_log).transpose()?,
+        };
+        let api = http::Api::start(api_listener, &credentials, inbox.sender(), extras)?;
         let endpoint = Arc::new(Endpoint::new(id, &credentials, config.source_address()));
         info!(server = %id, vehicles = %bound, peers = %listen.peers, api = %listen.api, "listening");
         Ok(Self {

@@ -1,6 +1,6 @@
 //! A key that signs X.509 certificates: the root's, or a provisioner's.
 
-use std::{path::Path, time::Duration};
+use std::{net::SocketAddr, path::Path, time::Duration};
 
 use api::{
     Holder, Identity, Scope,
@@ -89,6 +89,18 @@ impl Certifier {
         serial: Option<u32>,
         folder: &Path,
     ) -> Result<VerifyingKey, Error> {
+        self.issue_at(identity, scope, serial, None, folder)
+    }
+
+    /// Likewise. A server's certificate also names the host of its `api`, so that any HTTPS client takes it there.
+    pub fn issue_at(
+        &self,
+        identity: &Identity,
+        scope: &Scope,
+        serial: Option<u32>,
+        api: Option<&str>,
+        folder: &Path,
+    ) -> Result<VerifyingKey, Error> {
         // In version 1 of PKCS #8. `rcgen` would make version 2, which OpenSSL 3.0 cannot load, and so
         // neither can curl or Python.
         let seed = Secret::random(&mut rand::rng());
@@ -98,6 +110,10 @@ impl Certifier {
 
         let mut params = params_for(identity, scope, self.group)?;
         params.serial_number = serial.map(|serial| api::serial_number(serial, public).into());
+        // A DNS name outside a provisioner's constraints would make the whole certificate void.
+        let may_give =
+            |it: &SanType| self.chain_pem.is_empty() || matches!(it, SanType::IpAddress(_));
+        (params.subject_alt_names).extend(api.and_then(host_in).filter(may_give));
         let certificate = params.signed_by(&key, &self.issuer)?;
         files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
         files::write_public(
@@ -127,6 +143,24 @@ pub(crate) fn vehicle_signer(folder: &Path) -> Result<RootKey, Error> {
 fn read_key(file: &Path) -> Result<KeyPair, Error> {
     KeyPair::from_pem_and_sign_algo(&files::read(file)?, &PKCS_ED25519)
         .map_err(|problem| Error::invalid(file, problem))
+}
+
+/// `None` for a name that could pass for one of our own, or that would make the certificate unreadable.
+fn host_in(host_port: &str) -> Option<SanType> {
+    if let Ok(address) = host_port.parse::<SocketAddr>() {
+        return Some(SanType::IpAddress(address.ip()));
+    }
+    let host = host_port.rsplit_once(':')?.0.trim_end_matches('.');
+    let host = host.to_ascii_lowercase();
+    let is_label = |it: &str| {
+        (1..=63).contains(&it.len())
+            && it.trim_matches('-') == it
+            && it
+                .bytes()
+                .all(|it| it.is_ascii_alphanumeric() || it == b'-')
+    };
+    let is_usable = host.split('.').all(is_label) && !host.ends_with(".wrenfield");
+    (host.try_into().ok().filter(|_| is_usable)).map(SanType::DnsName)
 }
 
 fn params_for(identity: &Identity, scope: &Scope, group: u64) -> Result<CertificateParams, Error> {
@@ -195,6 +229,17 @@ mod tests {
     use directory::ServerId;
 
     use super::*;
+
+    #[test]
+    fn an_advertised_host_is_certified_unless_it_could_pass_for_another_holder() {
+        let named = |it: &str| Some(SanType::DnsName(it.try_into().unwrap()));
+        assert_eq!(host_in("A-1.example.:7102"), named("a-1.example"));
+        let ip = SanType::IpAddress("::1".parse().unwrap());
+        assert_eq!(host_in("[::1]:7102"), Some(ip));
+        for host in ["5.server.Wrenfield.:1", "*.example:1", "a..b:1", "é:1", ""] {
+            assert_eq!(host_in(host), None, "{host}");
+        }
+    }
 
     #[test]
     fn only_the_root_can_say_that_a_key_is_later_than_those_that_have_ended() {

@@ -80,10 +80,11 @@ impl Authority {
             return Err(Error::DelegateExists(holder));
         }
         let serial = earlier.map_or(0, |serial| serial + 1);
-        let key = self
-            .servers
-            .certifier
-            .issue(&holder, scope, Some(serial), folder)?;
+        let mut servers = self.plan().in_service();
+        let server = servers.find(|(id, _)| Identity::Server(*id) == holder);
+        let api = server.map(|(_, it)| it.addresses().api);
+        let certifier = &self.servers.certifier;
+        let key = certifier.issue_at(&holder, scope, Some(serial), api.as_deref(), folder)?;
         let record = CredentialList::from(vec![self.sign(Credential {
             holder: holder.clone(),
             serial,

@@ -236,8 +236,8 @@ impl Provisioner {
         server: &ServerPlan,
     ) -> Result<(), Error> {
         let folder = self.paths.server_folder(id);
-        self.certifier
-            .issue(&Identity::Server(id), &Default::default(), None, &folder)?;
+        let (holder, api) = (Identity::Server(id), server.addresses().api);
+        (self.certifier).issue_at(&holder, &Default::default(), None, Some(&api), &folder)?;
         files::write_secret_json(&folder.join(FOUNDING_FILE), &self.founding)?;
 
         let config = config::server::Config {
@@ -254,6 +254,8 @@ impl Provisioner {
             }),
             tuning: config::server::Tuning::default(),
             anycast: plan.anycast_in(&server.site),
+            health_listen: None,
+            audit_log: None,
         };
         routing::write_files(&folder, &config.anycast, id, server)?;
         files::write_toml(&self.paths.server_config(id), config.to_toml())

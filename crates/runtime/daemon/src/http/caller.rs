@@ -11,6 +11,7 @@ use tokio::{sync::oneshot, time};
 use super::{
     access::{Access, LatestAccess},
     answers::Expected,
+    audit::Subjects,
     call::{Call, Responder, Snapshot, TIMEOUT},
     failure::{Failure, Reply, Unavailable},
     shares::Share,
@@ -32,6 +33,8 @@ pub struct Caller {
     pub timeout: Duration,
     /// Unless it has sent [`api::NO_WAIT_HEADER`].
     pub awaits_backups: bool,
+    /// For the audit log, from a handler whose path does not say what the call is about.
+    pub subjects: Subjects,
 }
 
 impl Caller {
@@ -44,6 +47,7 @@ impl Caller {
             share,
             timeout: TIMEOUT,
             awaits_backups: true,
+            subjects: Subjects::default(),
         }
     }
 

@@ -76,6 +76,7 @@ async fn send(Extension(caller): Api, Json(signed): Json<SignedCommand>) -> Repl
     let command = signed.command();
     command.check().map_err(invalid)?;
     check_vehicles(signed.vehicles.iter().map(|it| it.session))?;
+    (caller.subjects).are(signed.vehicles.iter().map(|it| it.session));
     let (holder, directory) = (&caller.holder, caller.call(Call::Look).await?.directory);
     // Vehicles are shown the root's record, so unlike other credentials this one is no use without it.
     let record = directory.signed.credentials.get(&holder.identity);
@@ -113,6 +114,7 @@ async fn act(
     }
     let vehicles = Vec::from_iter(vehicles.into_iter().map(|it| it.0));
     check_vehicles(vehicles.iter().copied())?;
+    caller.subjects.are(&vehicles);
     let request = mail::Request::Act {
         action,
         id,

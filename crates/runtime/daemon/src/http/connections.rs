@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     io,
     os::fd::{AsFd, OwnedFd},
     pin::pin,
@@ -10,7 +11,7 @@ use std::{
 };
 
 use api::{Credentials, Holder, Identity, Revoked};
-use axum::{Router, body::Body, http::StatusCode};
+use axum::{Router, body::Body, http::StatusCode, response::IntoResponse};
 use futures_util::future;
 use hyper::{
     body::Incoming,
@@ -35,9 +36,10 @@ use tracing::debug;
 
 use super::{
     access::{Access, LatestAccess},
+    audit::{Audit, Trail},
     caller::Caller,
     dials::Dials,
-    failure::Failure,
+    failure::{Failure, Unavailable},
     pipeline,
     shares::Shares,
     stalls::Evictable,
@@ -64,6 +66,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3600);
 const BUFFER_BYTES: usize = 16 << 10;
 /// The kernel would otherwise keep megabytes for each caller that has stopped reading.
 const UNSENT_BYTES: u32 = 64 << 10;
+const NO_PLACE: &str = "there is no room for another connection";
 
 pub struct Gate {
     tls: TlsAcceptor,
@@ -74,6 +77,7 @@ pub struct Gate {
     turned_away: Arc<Semaphore>,
     router: TowerToHyperService<Router>,
     inbox: inbox::Sender,
+    audit: Arc<Audit>,
     /// Pages of reports take milliseconds to encode, so health checks do not share a thread with them.
     for_data: runtime::Handle,
     for_admins: runtime::Handle,
@@ -85,6 +89,7 @@ impl Gate {
         access: LatestAccess,
         dials: Arc<Dials>,
         inbox: inbox::Sender,
+        audit: Arc<Audit>,
         threads: [runtime::Handle; 2],
     ) -> Arc<Self> {
         let [for_data, for_admins] = threads;
@@ -97,9 +102,16 @@ impl Gate {
             turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
             router: TowerToHyperService::new(pipeline::router()),
             inbox,
+            audit,
             for_data,
             for_admins,
         })
+    }
+
+    /// For calls that come by no connection of the API's.
+    pub fn caller(&self, holder: &Holder) -> Caller {
+        let (share, access) = (self.shares.of(holder), self.access.clone());
+        Caller::new(self.inbox.clone(), holder.clone(), share, access)
     }
 }
 
@@ -130,20 +142,30 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
 }
 
 async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
-    let from = socket.peer_addr().ok()?.ip();
-    gate.dials.wait_for_turn(from).await;
+    let from = socket.peer_addr().ok()?;
+    gate.dials.wait_for_turn(from.ip()).await;
     socket.set_nodelay(true).ok()?;
     let options = SockRef::from(&socket);
     options.set_tcp_user_timeout(Some(STALL_TIMEOUT)).ok();
     options.set_tcp_notsent_lowat(UNSENT_BYTES).ok();
-    let stream = gate
-        .tls
-        .accept(socket)
-        .await
-        .inspect_err(|error| debug!(%error, "refused an API caller"))
+    let stream = (gate.tls.accept(socket).await)
+        .inspect_err(|error| {
+            debug!(%error, "refused an API caller");
+            if let Some(reason) = fault_in_certificate(error) {
+                Trail::new(&gate.audit, from, None).refuse(reason);
+            }
+        })
         .ok()?;
-    let holder = Holder::of(stream.get_ref().1.peer_certificates()?)
-        .filter(|who| !gate.revoked.refuses(who))?;
+    let holder = Holder::of(stream.get_ref().1.peer_certificates()?);
+    let trail = Trail::new(&gate.audit, from, holder.as_ref());
+    let Some(holder) = holder else {
+        trail.refuse("its certificate is not of a form that its issuer may give");
+        return None;
+    };
+    if gate.revoked.refuses(&holder) {
+        trail.refuse(Unavailable::Revoked);
+        return None;
+    }
     let mut access = gate.access.clone();
     let judged = holder.clone();
     let has_ended =
@@ -167,7 +189,8 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
             let caller = Caller::new(gate.inbox.clone(), holder, share.clone(), access.clone());
             let latest = access.clone();
             let service = service_fn(|request| {
-                pipeline::answer(&gate.router, caller.clone(), latest.clone(), request)
+                let entry = trail.begin(&request);
+                pipeline::answer(&gate.router, caller.clone(), latest.clone(), entry, request)
             });
             let ending = async {
                 access.wait_for(has_ended).await.ok();
@@ -177,30 +200,40 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
             };
             if let Ok(stream) = move_here(stream, kept) {
                 let stream = Evictable::new(stream, share, IDLE_TIMEOUT);
-                future::select(pin!(serve(stream, service, is_current)), pin!(ending)).await;
+                let served = serve(stream, service, is_current, &trail);
+                future::select(pin!(served), pin!(ending)).await;
             }
         }),
-        None if !is_current || !descriptors::can_spare_briefly(stream.get_ref().0) => return None,
+        None if !is_current || !descriptors::can_spare_briefly(stream.get_ref().0) => {
+            trail.refuse(NO_PLACE);
+            return None;
+        }
         None => {
-            let permit = gate.turned_away.clone().try_acquire_owned().ok()?;
+            let permit = gate.turned_away.clone().try_acquire_owned();
+            let permit = permit.inspect_err(|_| trail.refuse(NO_PLACE)).ok()?;
             let why = format!(
                 "{} has all the connections that it may; use fewer, or ask another server",
                 holder.identity
             );
-            let refusal =
-                Router::new().fallback(async || Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
             gate.for_data.spawn(async move {
-                time::timeout(
-                    TURN_AWAY_TIMEOUT,
-                    serve(stream, TowerToHyperService::new(refusal), false),
-                )
-                .await
-                .ok();
+                let refusal = service_fn(|request| {
+                    let failure = Failure::new(StatusCode::SERVICE_UNAVAILABLE, &why);
+                    future::ok::<_, Infallible>(trail.begin(&request).end(failure.into_response()))
+                });
+                let served = serve(stream, refusal, false, &trail);
+                time::timeout(TURN_AWAY_TIMEOUT, served).await.ok();
                 drop(permit);
             })
         }
     };
     Some(())
+}
+
+/// `None` for a scan of the port, or a connection that broke.
+fn fault_in_certificate(error: &io::Error) -> Option<String> {
+    use rustls::Error::{InvalidCertificate, NoCertificatesPresented};
+    let error: &rustls::Error = error.get_ref()?.downcast_ref()?;
+    matches!(error, InvalidCertificate(_) | NoCertificatesPresented).then(|| error.to_string())
 }
 
 /// A socket is polled by the runtime that made it, so each call would otherwise wake the first thread too.
@@ -214,6 +247,7 @@ async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     service: impl HttpService<Incoming, ResBody = Body>,
     keep_alive: bool,
+    trail: &Arc<Trail>,
 ) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -223,5 +257,9 @@ async fn serve(
         .writev(true)
         .keep_alive(keep_alive)
         .serve_connection(TokioIo::new(stream), service);
-    connection.await.ok();
+    if let Err(error) = connection.await
+        && error.is_parse()
+    {
+        trail.refuse(error);
+    }
 }

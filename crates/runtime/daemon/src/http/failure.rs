@@ -11,6 +11,8 @@ use axum::{
 };
 use server::Refusal;
 
+use super::audit::Reason;
+
 pub type Reply = Result<Response, Failure>;
 
 #[derive(Debug, thiserror::Error)]
@@ -125,7 +127,12 @@ impl From<Refusal> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let mut response = (self.0, Json(self.1)).into_response();
+        let is_our_own_text = self.1.refusal.is_some()
+            || [StatusCode::FORBIDDEN, StatusCode::SERVICE_UNAVAILABLE].contains(&self.0);
+        let mut response = (self.0, Json(&self.1)).into_response();
+        if is_our_own_text {
+            response.extensions_mut().insert(Reason(self.1.error));
+        }
         if self.0 == StatusCode::SERVICE_UNAVAILABLE {
             // The header has only whole seconds. A refusal for overload gives milliseconds too.
             response

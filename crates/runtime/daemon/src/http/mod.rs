@@ -3,6 +3,8 @@
 
 mod access;
 mod answers;
+mod audit;
+mod audit_file;
 mod bodies;
 mod call;
 mod caller;
@@ -14,6 +16,7 @@ mod dials;
 mod endings;
 mod failure;
 mod gateways;
+mod health_port;
 mod inherited_flags;
 mod late_reports;
 mod metrics;
@@ -48,6 +51,7 @@ use tokio::{
 
 pub use self::{
     access::Access,
+    audit_file::AuditFile,
     call::{Call, Responder, Snapshot},
     failure::Unavailable,
 };
@@ -58,6 +62,23 @@ pub struct Api {
     access: watch::Sender<Option<Arc<Access>>>,
     dials: Arc<dials::Dials>,
     _threads: [Thread; 3],
+    /// After the threads, so that it has the lines of the calls that they cut short.
+    _audit: FlushOnDrop,
+}
+
+struct FlushOnDrop(Arc<audit::Audit>);
+
+impl Drop for FlushOnDrop {
+    fn drop(&mut self) {
+        self.0.file.iter().for_each(AuditFile::flush);
+    }
+}
+
+/// What a server has only if it is told to.
+#[derive(Default)]
+pub struct Extras {
+    pub health_port: Option<TcpListener>,
+    pub audit_log: Option<AuditFile>,
 }
 
 /// A runtime on a thread of its own, which ends when this is dropped.
@@ -72,6 +93,7 @@ impl Api {
         listener: TcpListener,
         credentials: &Credentials,
         inbox: inbox::Sender,
+        extras: Extras,
     ) -> io::Result<Self> {
         let (main, data, admins) = (
             Thread::start("api")?,
@@ -88,13 +110,24 @@ impl Api {
         listener.set_nonblocking(true)?;
         let (access, latest) = watch::channel(None);
         let dials = Arc::<dials::Dials>::default();
+        let audit = Arc::new(audit::Audit {
+            server: credentials.identity().clone(),
+            file: extras.audit_log,
+        });
         let gate = connections::Gate::new(
             credentials,
             latest,
             dials.clone(),
             inbox,
+            audit.clone(),
             [data.runtime.clone(), admins.runtime.clone()],
         );
+        if let Some(port) = extras.health_port {
+            port.set_nonblocking(true)?;
+            let port = tokio::net::TcpListener::from_std(port)?;
+            let me = gate.caller(credentials.holder());
+            main.runtime.spawn(health_port::accept(port, me));
+        }
         main.runtime.spawn(connections::accept(
             tokio::net::TcpListener::from_std(listener)?,
             gate,
@@ -104,6 +137,7 @@ impl Api {
             access,
             dials,
             _threads: [data, admins, main],
+            _audit: FlushOnDrop(audit),
         })
     }
 

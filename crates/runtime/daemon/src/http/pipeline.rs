@@ -17,6 +17,7 @@ use hyper_util::service::TowerToHyperService;
 
 use super::{
     access::LatestAccess,
+    audit::Entry,
     bodies,
     caller::Caller,
     failure::{Failure, Unavailable},
@@ -52,6 +53,7 @@ pub async fn answer(
     router: &TowerToHyperService<Router>,
     mut caller: Caller,
     access: LatestAccess,
+    entry: Entry,
     mut request: hyper::Request<Incoming>,
 ) -> Result<Response, Infallible> {
     let timeout_ms = request
@@ -62,9 +64,10 @@ pub async fn answer(
     let awaits_backups = request.headers().get(name).is_none_or(|it| it != value);
     caller.timeout = timeout_ms.map_or(caller.timeout, Duration::from_millis);
     caller.awaits_backups = awaits_backups;
+    caller.subjects = entry.subjects.clone();
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(access);
-    Ok(as_problem(router.call(request).await?).await)
+    Ok(entry.end(as_problem(router.call(request).await?).await))
 }
 
 /// `axum` refuses a bad parameter, body or method in plain text, and `openapi.yaml` promises a [`Problem`].

@@ -7,7 +7,6 @@ use axum::{
     http::{Method, StatusCode},
     middleware::Next,
 };
-use tracing::info;
 
 use super::{
     access::LatestAccess,
@@ -98,9 +97,6 @@ pub async fn authorise(
     {
         let why = format!("{who} reaches only part of the fleet, so it may not make this call");
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
-    }
-    if !reads && route != "/v1/batches" {
-        info!(%who, method = %request.method(), path = request.uri().path(), "admin call");
     }
     Ok(next.run(request).await)
 }

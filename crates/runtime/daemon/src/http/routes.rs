@@ -374,6 +374,7 @@ async fn publish(
     Parameters(PublishQuery { confirm }): Parameters<PublishQuery>,
     Json(list): Json<CredentialList>,
 ) -> Reply {
+    api.subjects.are(list.iter().map(|it| &it.holder));
     match confirm {
         true => confirmation::publish(api, list).await,
         false => ask(api, Request::Credentials(list)).await,

@@ -44,6 +44,7 @@ pub async fn register(
     Parameters(query): Parameters<RegisterQuery>,
     Json(vehicles): Json<Vec<Registration>>,
 ) -> Reply {
+    api.subjects.are(vehicles.iter().map(|it| it.session));
     let invalid = |why| Err(Failure::new(StatusCode::BAD_REQUEST, why));
     if !(1..=Registration::MAX_IN_A_CALL).contains(&vehicles.len()) {
         return invalid(format!(

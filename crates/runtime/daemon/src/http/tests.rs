@@ -48,7 +48,7 @@ impl Served {
         );
         Self {
             address,
-            api: Api::start(listener, credentials, inbox.sender()).unwrap(),
+            api: Api::start(listener, credentials, inbox.sender(), Default::default()).unwrap(),
             inbox,
             _poll: poll,
         }

@@ -42,6 +42,7 @@ pub async fn replace(
     };
     let key_of = |it: &NewTracker| (it.session, Fingerprint::of(it.session, it.public_key));
     let keys = Vec::from_iter(trackers.iter().map(key_of));
+    caller.subjects.are(keys.iter().map(|it| it.0));
     let mut seen = BTreeSet::new();
     if let Some((twice, _)) = keys.iter().find(|it| !seen.insert(it.0)) {
         let why = format!("session {twice} is given twice");
@@ -72,6 +73,7 @@ pub async fn replace(
 
 pub async fn undo(Extension(caller): Api, Json(ids): Json<Vec<ReplacementId>>) -> Reply {
     let keys = Vec::from_iter(ids.iter().map(|it| (it.session, it.key)));
+    caller.subjects.are(keys.iter().map(|it| it.0));
     let undone = ask_their_shards(&caller, &keys, WorkshopRequest::Undo).await?;
     once_backed_up(&caller, undone).await
 }

@@ -1,6 +1,6 @@
 //! `server` and `router`: the parts of a group, each run from its configuration file.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use authority::Paths;
 
@@ -18,6 +18,16 @@ pub struct Server {
     /// A folder in a tmpfs, for the proof that its disk is current [default: in /dev/shm]
     #[arg(long, value_name = "DIR", env = "RUNTIME_DIRECTORY")]
     runtime_dir: Option<PathBuf>,
+    /// Answer a load balancer's `GET /health` here, in plain HTTP, as at 0.0.0.0:7104
+    // It lets a balancer that has no certificate take a sick server out. The gain was not measured. Off by default, since
+    // anyone who reaches the port may ask. Turn it on behind a balancer. See journal/a-cloud-with-no-bgp.md.
+    #[arg(long, value_name = "IP:PORT", env = "WRENFIELD_HEALTH_LISTEN")]
+    health_listen: Option<SocketAddr>,
+    /// Write a line of JSON for every call to the API to this file, or with `-` to standard output
+    // It records reads and refusals too. Off by default, since it needs a place that can take a megabyte a second. The
+    // unit, the manifests and `up` turn it on. See journal/the-audit-log.md.
+    #[arg(long, value_name = "FILE", env = "WRENFIELD_AUDIT_LOG")]
+    audit_log: Option<PathBuf>,
     /// Only check the configuration, the credentials and the founding file. This is safe while it runs
     // It finds a bad configuration before a restart does. The gain was not measured. Off by default, since it starts no
     // server. Turn it on before restarting with changed files. No journal entry covers it.
@@ -32,6 +42,7 @@ impl Server {
         let mut config = daemon::Config::load(&self.config)?;
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
         config.runtime_dir = self.runtime_dir.or(config.runtime_dir);
+        (config.health_listen, config.audit_log) = (self.health_listen, self.audit_log);
         crate::mounts::refuse_if_unmounted(&config.data_dir)?;
         if self.check {
             daemon::check(&config)?;

@@ -96,6 +96,8 @@ impl Processes {
         let (verb, config) = self.invocation(role);
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(verb).arg("--config").arg(config);
+        let audit_log = self.log_file(role).with_extension("audit.jsonl");
+        command.env("WRENFIELD_AUDIT_LOG", audit_log);
         command
             .stdin(self.lock.try_clone()?)
             .stdout(Stdio::null())

@@ -219,6 +219,11 @@ impl Page {
             "Lines of the log that its reader did not take.",
             host.log_lines_dropped as f64,
         );
+        self.counter(
+            "audit_lines_lost_total",
+            "Lines of the audit log that could not be written.",
+            crate::http::audit_file::lost_lines() as f64,
+        );
         self.gauge(
             "restart_proof_kept",
             "1 if the server would count at once after a crash.",
