@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{ServerId, since_v2};
+use crate::{ServerId, since_v2, since_v4_1};
 
 /// Written in a certificate as its DNS name: `7.server.wrenfield`, `ada.admin.wrenfield` and so on. A
 /// vehicle has no X.509 certificate, so it is none of these.
@@ -31,6 +31,8 @@ pub enum Identity {
     Workshop(String),
     /// May save reports for the vehicles that have been given to it.
     Gateway(String),
+    /// May give short-lived credentials in the root's place.
+    Issuer(String),
 }
 
 impl Identity {
@@ -48,6 +50,7 @@ impl Identity {
             "sender" => Some(Self::Sender(name.into())),
             "workshop" => Some(Self::Workshop(name.into())),
             "gateway" => Some(Self::Gateway(name.into())),
+            "issuer" => Some(Self::Issuer(name.into())),
             "root" => name.parse().ok().map(Self::Root),
             _ => None,
         }
@@ -63,6 +66,17 @@ impl Identity {
         matches!(self, Self::Enroller(_) | Self::Workshop(_))
     }
 
+    /// Whether other certificates stand on its own, and end with it. Its name too must never come to mean another key.
+    pub fn certifies_holders(&self) -> bool {
+        matches!(self, Self::Provisioner(_) | Self::Issuer(_))
+    }
+
+    /// What issuer `sso` gives is named like `ada.sso`. The root gives no name with a dot, so neither can pose as the other.
+    pub fn issued_by(&self) -> Option<Self> {
+        let (_, name) = self.role_and_name();
+        Some(Self::Issuer(name.split_once('.')?.1.into()))
+    }
+
     pub fn role_and_name(&self) -> (&'static str, String) {
         match self {
             Self::Server(id) => ("server", id.to_string()),
@@ -75,6 +89,7 @@ impl Identity {
             Self::Sender(name) => ("sender", name.clone()),
             Self::Workshop(name) => ("workshop", name.clone()),
             Self::Gateway(name) => ("gateway", name.clone()),
+            Self::Issuer(name) => ("issuer", name.clone()),
         }
     }
 }
@@ -98,6 +113,7 @@ impl Serialize for Identity {
             | Self::Enroller(_)
             | Self::Provisioner(_)
             | Self::Root(_) => self.to_string().serialize(serializer),
+            Self::Issuer(_) => since_v4_1::variant(&self.to_string(), serializer),
             _ => since_v2::variant(&self.to_string(), serializer),
         }
     }

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use keys::WallTime;
 use serde::{Deserialize, Serialize};
 
+use crate::since_v4_1;
+
 /// Servers go by the copy in the certificate, so a limit holds before any record has reached them. A certificate with a
 /// limit that a server does not know is refused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,4 +21,14 @@ pub struct Limits {
     /// It reaches only the vehicles that its certificate lists, which are this many. Every server has the directory, and
     /// every backup too, so the list is kept out of that.
     pub vehicles: Option<u32>,
+    /// What an issuer may give.
+    #[serde(with = "since_v4_1", skip_serializing_if = "since_v4_1::is_left_out")]
+    pub issues: Option<Issues>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Issues {
+    pub roles: BTreeSet<String>,
+    pub longest_life_s: u32,
 }

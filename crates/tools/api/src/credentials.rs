@@ -23,7 +23,7 @@ use crate::{Ended, Holder, Identity, Revoked};
 
 /// The certificates of the group's root and of its successor, and during a rollover of the root before.
 pub const ROOT_FILE: &str = "root.pem";
-/// The holder's certificate, and then its provisioner's if the root did not sign it.
+/// The holder's certificate, and then its provisioner's or issuer's if the root did not sign it.
 /// A server's must allow both server and client use.
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 /// The holder's private key.
@@ -114,6 +114,11 @@ impl Credentials {
     /// The holder's own certificate.
     pub(crate) fn certificate(&self) -> &CertificateDer<'static> {
         &self.key.cert[0]
+    }
+
+    /// That of the issuer or the provisioner which signed it, if the root did not.
+    pub(crate) fn signers_certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.key.cert.get(1)
     }
 
     /// The holder's key, for what it signs outside TLS. `dir` is the one that these were loaded from.

@@ -28,6 +28,9 @@ pub struct Entry {
     /// The signer's. The group may have no record of an admin, and keeps none of its earlier keys.
     #[serde(with = "as_base64")]
     certificate: Bytes,
+    /// That of the issuer which made the signer an admin, if the root did not.
+    #[serde(with = "as_base64", default, skip_serializing_if = "Bytes::is_empty")]
+    issuer: Bytes,
 }
 
 impl Entry {
@@ -36,9 +39,16 @@ impl Entry {
         let credentials = Credentials::load(dir)?;
         let key = credentials.statement_key(dir)?;
         let certificate = Bytes::copy_from_slice(credentials.certificate());
+        let issuer = credentials
+            .holder()
+            .issuance
+            .as_ref()
+            .and(credentials.signers_certificate());
+        let issuer = issuer.map_or_else(Bytes::new, |it| Bytes::copy_from_slice(it));
         let sign = |it: &Ending| Self {
             ending: Signed::new(it.clone(), it.group, &key),
             certificate: certificate.clone(),
+            issuer: issuer.clone(),
         };
         Ok(endings.iter().map(sign).collect())
     }
@@ -62,11 +72,14 @@ impl Admins {
 
     /// `None` unless one of them has signed it as it is.
     pub fn ending_in(&self, entry: Entry) -> Option<Ending> {
-        let certificate = CertificateDer::from(&entry.certificate[..]);
+        let mut chain = vec![CertificateDer::from(&entry.certificate[..])];
+        chain.extend((!entry.issuer.is_empty()).then(|| entry.issuer[..].into()));
         // Every certificate is valid from then, so no clock has a say.
         let when = UnixTime::since_unix_epoch(Duration::ZERO);
-        self.0.verify_client_cert(&certificate, &[], when).ok()?;
-        let Holder { identity, key, .. } = Holder::of(&[certificate])?;
+        self.0
+            .verify_client_cert(&chain[0], &chain[1..], when)
+            .ok()?;
+        let Holder { identity, key, .. } = Holder::of(&chain)?;
         (matches!(identity, Identity::Admin(_)) && entry.ending.is_from(entry.group(), &key))
             .then_some(entry.ending.value)
     }

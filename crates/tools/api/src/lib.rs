@@ -19,6 +19,7 @@ mod error;
 mod fallbacks;
 pub mod feed;
 pub mod gateway;
+mod issuance;
 mod limiter;
 mod names;
 mod outcome;
@@ -40,6 +41,7 @@ pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, Socket
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use error::Error;
+pub use issuance::{Issuance, Overreach};
 pub use keys::{GroupTime, WallTime};
 pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};

@@ -11,6 +11,9 @@ use keys::WallTime;
 use wire::{Prefix, SessionId};
 
 const LIMITED_SUFFIX: &str = ".limited.wrenfield";
+/// What issuer `sso` gives is for `NAME.ROLE.sso.issued.wrenfield`. TLS lets it certify no name outside that subtree, and
+/// release 0.3.0 can read none within it.
+const ISSUED_SUFFIX: &str = ".issued.wrenfield";
 const LIMITS_URI: &str = "wrenfield:limits:";
 const VEHICLES_URI: &str = "wrenfield:vehicles:";
 /// A DNS name and not a URI, since earlier releases pass over a name that they do not know. It takes no limit away.
@@ -141,15 +144,29 @@ impl Scope {
             let sessions = bytes_of(self.sessions.iter());
             uris.push(format!("{VEHICLES_URI}{}", BASE64.encode(sessions)));
         }
-        (format!("{name}.{role}{LIMITED_SUFFIX}"), uris)
+        let name = match name.split_once('.') {
+            Some((own, issuer)) => format!("{own}.{role}.{}", Self::names_issued_by(issuer)),
+            None => format!("{name}.{role}{LIMITED_SUFFIX}"),
+        };
+        (name, uris)
+    }
+
+    /// The subtree of DNS names that the issuer of this name may certify.
+    pub fn names_issued_by(issuer: &str) -> String {
+        format!("{issuer}{ISSUED_SUFFIX}")
     }
 
     /// The inverse of [`Self::names_for`]. `None` unless all of it is understood.
     pub(crate) fn read(dns_name: &str, uris: &[&str]) -> Option<(Identity, Self)> {
-        let Some(holder) = dns_name.strip_suffix(LIMITED_SUFFIX) else {
+        let identity = if let Some(holder) = dns_name.strip_suffix(LIMITED_SUFFIX) {
+            let (name, role) = holder.rsplit_once('.')?;
+            Identity::new(role, name)?
+        } else if let Some(holder) = dns_name.strip_suffix(ISSUED_SUFFIX) {
+            let [own, role, issuer] = Vec::from_iter(holder.split('.')).try_into().ok()?;
+            Identity::new(role, &format!("{own}.{issuer}"))?
+        } else {
             return Some((Identity::from_dns_name(dns_name)?, Self::default()));
         };
-        let (name, role) = holder.rsplit_once('.')?;
         let decode = |uri: &str, kind| BASE64.decode(uri.strip_prefix(kind)?).ok();
         let (limits, rest) = uris.split_first()?;
         let limits: Limits = serde_json::from_slice(&decode(limits, LIMITS_URI)?).ok()?;
@@ -162,7 +179,7 @@ impl Scope {
             }
             _ => return None,
         };
-        Some((Identity::new(role, name)?, Self::new(limits, sessions)))
+        Some((identity, Self::new(limits, sessions)))
     }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use directory::{Credential, CredentialList, Identity, VerifyingKey};
 use rustls::pki_types::CertificateDer;
 
-use crate::Scope;
+use crate::{Issuance, Scope};
 
 /// All of an Ed25519 public key's encoding but the key (RFC 8410, section 4).
 const ED25519_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -26,7 +26,9 @@ pub struct Holder {
     pub scope: Scope,
     /// The `serial` of the root's record of this key. A provisioner's word for it is not taken.
     pub serial: Option<u32>,
-    /// The root that certified it, and the provisioner through which it did, if any.
+    /// `None` unless an issuer certified it.
+    pub issuance: Option<Issuance>,
+    /// The root that certified it, and the provisioner or issuer through which it did, if any.
     issuers: Vec<Identity>,
 }
 
@@ -59,7 +61,21 @@ impl Holder {
         if provisioners.iter().any(|it| it.2 != Some(group)) {
             return None;
         }
+        let issuance = match (identity.issued_by(), signer_of(certificate)) {
+            (None, Some(Identity::Issuer(_))) => return None,
+            (None, _) => None,
+            (Some(issuer), signer) => {
+                let its_own = only_signer_in(chain).filter(|_| signer.as_ref() == Some(&issuer))?;
+                let ((_, grant), key, _) = read(root_behind(its_own).and(Some(its_own))?)?;
+                Some(Issuance {
+                    longest_life: grant.may_issue(&identity, &scope).ok()?,
+                    issuer,
+                    key,
+                })
+            }
+        };
         Some(Self {
+            issuance,
             identity,
             key,
             group,
@@ -100,9 +116,23 @@ fn serial_in(certificate: &CertificateDer<'_>) -> Option<u32> {
 /// The root that a certificate names as its issuer. Whichever path TLS verified ends in a certificate that
 /// names its root byte for byte, so a forger can add roots to a chain, but cannot hide the true one.
 fn root_behind(certificate: &CertificateDer<'_>) -> Option<Identity> {
+    signer_of(certificate).filter(|issuer| matches!(issuer, Identity::Root(_)))
+}
+
+fn signer_of(certificate: &CertificateDer<'_>) -> Option<Identity> {
     let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
     let name = str::from_utf8(parsed.issuer().get(COMMON_NAME_AT..)?).ok()?;
-    Identity::from_dns_name(name).filter(|issuer| matches!(issuer, Identity::Root(_)))
+    Identity::from_dns_name(name)
+}
+
+/// The certificate through which TLS verified the first. A forger can add another of the same name, which TLS would
+/// pass over, so there must be only one.
+fn only_signer_in<'a, 'b>(chain: &'a [CertificateDer<'b>]) -> Option<&'a CertificateDer<'b>> {
+    let first = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+    let mut signers = chain[1..].iter().filter(|it| {
+        webpki::EndEntityCert::try_from(*it).is_ok_and(|it| it.subject() == first.issuer())
+    });
+    signers.next().filter(|_| signers.next().is_none())
 }
 
 /// Which of a name's certificates are refused.

@@ -16,7 +16,8 @@ use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
-    Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files,
+    Applicant, Batch, Bootstrap, Enroller, Error, Name, Passphrase, Paths, Plan, Provisioner,
+    files,
     ledger::{About, Ledger},
     lineage::Lineage,
     prefixes,
@@ -37,6 +38,15 @@ pub struct Authority {
 impl Authority {
     /// Makes a root key and its successor, and writes into `dir` all that the planned group needs to start.
     pub fn found(dir: impl Into<PathBuf>, plan: &Plan) -> Result<Self, Error> {
+        Self::found_under(dir, plan, None)
+    }
+
+    /// Likewise. Given a passphrase, neither key is ever written without it.
+    pub fn found_under(
+        dir: impl Into<PathBuf>,
+        plan: &Plan,
+        passphrase: Option<Passphrase>,
+    ) -> Result<Self, Error> {
         let paths = Paths::new(dir);
         let mut plan = plan.clone();
         plan.divide_sites()?;
@@ -49,17 +59,20 @@ impl Authority {
         layout.begin_gathered();
 
         Self::create_folder(&paths)?;
-        let first_series = Self::create_roots(&paths)?;
+        let first_series = Self::create_roots(&paths, passphrase)?;
         let founding = first_directory(&first_series, layout, plan.rekey_period_s);
         let handshake_key = *founding.seeds.handshake_key();
         Self::new(paths, founding, plan, handshake_key)?.write_group(&first_series)
     }
 
     /// Writes a first root, its successor and the secrets that go with them. Returns that root's first series.
-    pub(crate) fn create_roots(paths: &Paths) -> Result<SeriesSecret, Error> {
+    pub(crate) fn create_roots(
+        paths: &Paths,
+        passphrase: Option<Passphrase>,
+    ) -> Result<SeriesSecret, Error> {
         let (root, successor) = (
-            Root::create(0, &paths.root_key())?,
-            Root::create(1, &paths.successor_key(1))?,
+            Root::create(0, &paths.root_key(), passphrase.clone())?,
+            Root::create(1, &paths.successor_key(1), passphrase)?,
         );
         files::write_public(
             &paths.root_certificates(),

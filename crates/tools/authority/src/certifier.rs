@@ -1,4 +1,4 @@
-//! A key that signs X.509 certificates: the root's, or a provisioner's.
+//! A key that signs X.509 certificates: the root's, a provisioner's or an issuer's.
 
 use std::{net::SocketAddr, path::Path, time::Duration};
 
@@ -8,7 +8,7 @@ use api::{
 };
 use directory::VerifyingKey;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType,
+    BasicConstraints, CertificateParams, CidrSubnet, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth},
     GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ED25519, SanType,
     date_time_ymd,
@@ -16,7 +16,7 @@ use rcgen::{
 use wire::{RootKey, Secret};
 use zeroize::Zeroizing;
 
-use crate::{Error, files};
+use crate::{Error, KeyFile, Passphrase, files};
 
 /// All of an Ed25519 private key but its seed (RFC 8410, section 10.3).
 const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -36,9 +36,14 @@ pub(crate) struct RootSigner {
 }
 
 impl RootSigner {
-    pub fn create(number: u8, key_file: &Path) -> Result<Self, Error> {
+    pub fn create(
+        number: u8,
+        key_file: &Path,
+        passphrase: Option<Passphrase>,
+    ) -> Result<Self, Error> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
-        files::write_secret(key_file, &Zeroizing::new(key.serialize_pem()))?;
+        let pem = Zeroizing::new(key.serialize_pem());
+        KeyFile { pem, passphrase }.write(key_file)?;
         Self::load(number, key_file)
     }
 
@@ -68,7 +73,7 @@ impl RootSigner {
 }
 
 impl Certifier {
-    pub fn provisioner(folder: &Path, holder: &Holder) -> Result<Self, Error> {
+    pub fn delegated(folder: &Path, holder: &Holder) -> Result<Self, Error> {
         Ok(Self {
             group: holder.group,
             issuer: Issuer::new(
@@ -141,7 +146,7 @@ pub(crate) fn vehicle_signer(folder: &Path) -> Result<RootKey, Error> {
 }
 
 fn read_key(file: &Path) -> Result<KeyPair, Error> {
-    KeyPair::from_pem_and_sign_algo(&files::read(file)?, &PKCS_ED25519)
+    KeyPair::from_pem_and_sign_algo(&KeyFile::read(file)?.pem, &PKCS_ED25519)
         .map_err(|problem| Error::invalid(file, problem))
 }
 
@@ -197,6 +202,21 @@ fn params_for(identity: &Identity, scope: &Scope, group: u64) -> Result<Certific
                 excluded_subtrees: vec![],
             });
         }
+        Identity::Issuer(name) => {
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+            // With these, no client takes what it signs for a server's, by name or by address.
+            params.extended_key_usages = vec![ClientAuth];
+            let every_address = [
+                CidrSubnet::V4([0; 4], [0; 4]),
+                CidrSubnet::V6([0; 16], [0; 16]),
+            ];
+            let permitted = [Scope::names_issued_by(name), api::group_name(group)];
+            params.name_constraints = Some(NameConstraints {
+                permitted_subtrees: permitted.map(GeneralSubtree::DnsName).into(),
+                excluded_subtrees: every_address.map(GeneralSubtree::IpAddress).into(),
+            });
+        }
         _ => params.extended_key_usages = vec![ClientAuth],
     }
     Ok(params)
@@ -245,7 +265,7 @@ mod tests {
     fn only_the_root_can_say_that_a_key_is_later_than_those_that_have_ended() {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path();
-        let signer = RootSigner::create(0, &folder.join("root.key")).unwrap();
+        let signer = RootSigner::create(0, &folder.join("root.key"), None).unwrap();
         let root_pem = signer.certificate().unwrap();
         let (root, ops) = (
             signer.into_certifier(root_pem, 1),
@@ -254,7 +274,7 @@ mod tests {
         root.issue(&ops, &Scope::default(), Some(0), folder)
             .unwrap();
         let provisioner =
-            Certifier::provisioner(folder, Credentials::load(folder).unwrap().holder()).unwrap();
+            Certifier::delegated(folder, Credentials::load(folder).unwrap().holder()).unwrap();
 
         let server = Identity::Server(ServerId(4));
         let revoked = Revoked([(server.clone(), Ended::Before(2))].into());

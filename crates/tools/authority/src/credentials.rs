@@ -74,9 +74,7 @@ impl Authority {
         let _lock = self.lock()?;
         let earlier = self.credentials()?.get(&holder).map(|it| it.serial);
         // Vehicles and servers are known by their delegate, so its name must never come to mean another key.
-        if earlier.is_some()
-            && (holder.certifies_vehicles() || matches!(holder, Identity::Provisioner(_)))
-        {
+        if earlier.is_some() && (holder.certifies_vehicles() || holder.certifies_holders()) {
             return Err(Error::DelegateExists(holder));
         }
         let serial = earlier.map_or(0, |serial| serial + 1);
@@ -85,13 +83,15 @@ impl Authority {
         let api = server.map(|(_, it)| it.addresses().api);
         let certifier = &self.servers.certifier;
         let key = certifier.issue_at(&holder, scope, Some(serial), api.as_deref(), folder)?;
+        // Vehicles are shown a sender's record, and refuse one with a limit. Servers go by the certificate.
+        let shows_limits = *scope != Scope::default() && !matches!(holder, Identity::Sender(_));
         let record = CredentialList::from(vec![self.sign(Credential {
             holder: holder.clone(),
             serial,
             key,
             root: self.root.number,
             revoked: false,
-            limits: (*scope != Scope::default()).then(|| scope.limits().clone().into()),
+            limits: shows_limits.then(|| scope.limits().clone().into()),
         })]);
         self.save_credentials(&record)?;
 

@@ -100,6 +100,12 @@ pub enum Error {
         "{0} has been issued before, and a delegate's name is never used twice; choose another"
     )]
     DelegateExists(Identity),
+    #[error("{0} cannot issue that: {1}")]
+    Overreach(Identity, api::Overreach),
+    #[error("{0} is under a passphrase, and {1}")]
+    Locked(PathBuf, String),
+    #[error("a passphrase needs at least {0} characters; six random words make a good one")]
+    ShortPassphrase(usize),
     #[error(
         "those credentials are for {0}, and this needs {1}'s; `wrenfield credential issue` makes them"
     )]

@@ -37,7 +37,7 @@ impl Provisioner {
         Ok(Self {
             paths: paths.clone(),
             folder: folder.into(),
-            certifier: Certifier::provisioner(folder, credentials.holder())?,
+            certifier: Certifier::delegated(folder, credentials.holder())?,
             founding: config::read_founding_file(&folder.join(FOUNDING_FILE))?,
             plan: Plan::load(&folder.join(PLAN_FILE))?,
         })

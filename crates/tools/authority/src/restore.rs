@@ -185,7 +185,7 @@ impl OldAuthority {
     /// Likewise, but under a root of its own. The old one signs nothing that is kept, so no real vehicle trusts the group.
     pub fn rehearse(&self, paths: &Paths, mut draft: Draft) -> Result<Authority, Error> {
         Authority::create_folder(paths)?;
-        draft.series = Authority::create_roots(paths)?;
+        draft.series = Authority::create_roots(paths, None)?;
         let founding = &mut draft.founding;
         let own = first_directory(
             &draft.series,

@@ -117,7 +117,7 @@ impl Authority {
             });
         }
         let number = (rollovers.len() as u8).saturating_add(is_successor.into());
-        // Whoever can read what a crash leaves there can read the root key too.
+        // What a crash leaves there is as far from a thief as the root key's file is.
         let within = paths.authority();
         let folder = tempfile::tempdir_in(&within).map_err(Error::io("write in", &within))?;
         // A thief could have revoked any name that can be foreseen.
@@ -228,11 +228,12 @@ fn name_the_next(
     // A key that is merely found here could have been left by whoever stole the old root. Or it is the one
     // that vehicles already expect, and must not be written over.
     let usual_file = paths.successor_key(next_number);
+    let passphrase = crate::KeyFile::read(key_file)?.passphrase;
     let next = match next_file {
         Some(file) if file.exists() => Root::load(next_number, file)?,
-        Some(file) => Root::create(next_number, file)?,
+        Some(file) => Root::create(next_number, file, passphrase)?,
         None if usual_file.exists() => return Err(Error::SuccessorExists(usual_file)),
-        None => Root::create(next_number, &usual_file)?,
+        None => Root::create(next_number, &usual_file, passphrase)?,
     };
     let earlier = paths.read_founding_file()?.roots().as_of(&rollovers);
     if let Some(file) = next_file

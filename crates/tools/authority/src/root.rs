@@ -7,7 +7,7 @@ use keys::{GroupSecret, HandshakeSeed, SeriesSecret, StoreTerms};
 use wire::{KeyId, RootKey, RootPublic, Secret};
 
 use crate::{
-    Error,
+    Error, Passphrase,
     certifier::{Certifier, RootSigner},
     files,
 };
@@ -20,10 +20,14 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub fn create(number: u8, key_file: &Path) -> Result<Self, Error> {
+    pub fn create(
+        number: u8,
+        key_file: &Path,
+        passphrase: Option<Passphrase>,
+    ) -> Result<Self, Error> {
         Ok(Self {
             number,
-            signer: RootSigner::create(number, key_file)?,
+            signer: RootSigner::create(number, key_file, passphrase)?,
         })
     }
 

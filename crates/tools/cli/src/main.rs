@@ -26,6 +26,7 @@ mod mounts;
 mod new_sites;
 mod overview;
 mod page;
+mod passphrases;
 mod purging;
 mod reach;
 mod readers;
@@ -91,6 +92,7 @@ struct Arguments {
 fn main() -> ExitCode {
     // A broken invariant on any thread stops the server.
     daemon::abort_on_panic();
+    authority::ask_for_passphrases_with(passphrases::ask);
     let Arguments {
         dir,
         endings,

@@ -35,7 +35,11 @@ impl Access {
     pub fn new(me: Holder, directory: Arc<Directory>) -> Self {
         let ended = directory.signed.credentials.in_force().map(|it| {
             let ended = match it.holder {
-                Identity::Provisioner(_) | Identity::Root(_) if it.revoked => Ended::All,
+                Identity::Provisioner(_) | Identity::Issuer(_) | Identity::Root(_)
+                    if it.revoked =>
+                {
+                    Ended::All
+                }
                 _ => Ended::Before(it.serial.saturating_add(it.revoked.into())),
             };
             (it.holder.clone(), ended)
@@ -73,6 +77,7 @@ impl Access {
                     false => Err(Unavailable::ExpiredByOwnClock),
                 }
             }
+            _ if self.outlives_its_issuers_limit(holder) => Err(Unavailable::TooLongLived),
             Identity::Server(id) if layout.removed.contains(&id) => Err(Unavailable::Revoked),
             Identity::Server(id) if !layout.has_server(id) => Err(Unavailable::NotAMember),
             _ => Ok(()),
@@ -86,6 +91,15 @@ impl Access {
             && (self.is_foreign(holder) || !self.is_later(holder))
     }
 
+    /// By the later of the two clocks, so that one which is behind refuses nobody.
+    fn outlives_its_issuers_limit(&self, holder: &Holder) -> bool {
+        holder.issuance.as_ref().is_some_and(|it| {
+            let groups = Some(self.group_date.load(Relaxed)).filter(|it| *it < u64::MAX);
+            let date = WallTime::from_unix(clock::wall()).max(WallTime(groups.unwrap_or(0)));
+            it.is_outlived_by(&holder.scope, date)
+        })
+    }
+
     fn is_later(&self, holder: &Holder) -> bool {
         self.revoked.refuses(holder) && !self.ended.refuses(holder)
     }
@@ -97,8 +111,10 @@ impl Access {
 
     /// A restored group lists the keys that it has taken over from the old one. No server's is among them.
     fn is_foreign(&self, holder: &Holder) -> bool {
-        let record = self.directory.signed.credentials.get(&holder.identity);
-        holder.group != self.directory.group && record.is_none_or(|it| it.key != holder.key)
+        let issuer = holder.issuance.as_ref().map(|it| (&it.issuer, it.key));
+        let (name, key) = issuer.unwrap_or((&holder.identity, holder.key));
+        let record = self.directory.signed.credentials.get(name);
+        holder.group != self.directory.group && record.is_none_or(|it| it.key != key)
     }
 }
 

@@ -44,6 +44,10 @@ pub enum Unavailable {
     )]
     ExpiredByOwnClock,
     #[error(
+        "these credentials last longer than their issuer may give; check its clock, and get new ones"
+    )]
+    TooLongLived,
+    #[error(
         "this server has not heard of these new credentials; ask another, or if that lasts run `wrenfield credential publish`"
     )]
     LaterKey,
@@ -91,6 +95,7 @@ impl From<Unavailable> for Failure {
             Unavailable::Revoked
                 | Unavailable::OtherGroup
                 | Unavailable::Expired
+                | Unavailable::TooLongLived
                 | Unavailable::OutOfScope
         );
         Self::new(

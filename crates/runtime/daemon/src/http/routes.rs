@@ -43,6 +43,19 @@ async fn health(Extension(caller): Api, headers: HeaderMap) -> Reply {
     Ok(Json(seen.status.health).into_response())
 }
 
+async fn directory(Extension(caller): Api, headers: HeaderMap) -> Reply {
+    let seen = caller.call(Call::Look).await?;
+    let mut directory = scopes::directory_for(&caller.holder.scope, &seen.directory);
+    // Release 0.3.0's consumers name no version, and could read nothing with an issuer's record in it. An admin is given
+    // them all, since it may sign the list again.
+    if !caller.is_admin() && !headers.contains_key(api::VERSION_HEADER) {
+        let mut records = Vec::from(directory.signed.credentials);
+        records.retain(|it| !matches!(it.value.holder, Identity::Issuer(_)));
+        directory.signed.credentials = records.into();
+    }
+    Ok(Json(directory).into_response())
+}
+
 /// A test holds this list to `openapi.yaml`.
 pub fn routes() -> Vec<(&'static str, MethodRouter)> {
     let mut routes = vec![
@@ -111,14 +124,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/status",
             get(async |api| ask_for::<GroupStatus>(api, Request::Status).await),
         ),
-        (
-            "/v1/directory",
-            get(async |Extension(caller): Api| -> Reply {
-                let seen = caller.call(Call::Look).await?;
-                let directory = scopes::directory_for(&caller.holder.scope, &seen.directory);
-                Ok(Json(directory).into_response())
-            }),
-        ),
+        ("/v1/directory", get(directory)),
         (
             "/v1/counters",
             get(async |api| look(api, |seen| seen.counters).await),

@@ -28,13 +28,16 @@ const POOL_KIB: usize = 128 << 10;
 /// An answer this short costs no more than its connection does, and a caller with no room left must be told so.
 pub const FREE_ANSWER_BYTES: u64 = 8 << 10;
 
+type KeyAndRole = ([u8; 32], &'static str);
+
 pub struct Shares {
     me: Holder,
     readers: Pool,
     admins: Pool,
     /// By key, since a name's earlier key may be a thief's. Only the root makes these, so they are few. A provisioner
-    /// can make servers, which is why all other servers count as one, under `None`.
-    by_key: Mutex<BTreeMap<Option<[u8; 32]>, Share>>,
+    /// can make servers, which is why all other servers count as one, under `None`. Likewise all that an issuer has
+    /// given one role count as one, under its key.
+    by_key: Mutex<BTreeMap<Option<KeyAndRole>, Share>>,
     /// All the keys that have ended have one between them.
     pub ended: Share,
 }
@@ -114,9 +117,10 @@ impl Shares {
             _ => (permits(0), &self.readers),
         };
         let is_other_server = matches!(who.identity, Identity::Server(_)) && who.key != self.me.key;
+        let key = who.issuance.as_ref().map_or(who.key, |it| it.key);
         let mut by_key = self.by_key.lock().expect("no holder of the lock panics");
         by_key
-            .entry((!is_other_server).then_some(who.key.0))
+            .entry((!is_other_server).then_some((key.0, who.identity.role_and_name().0)))
             .or_insert_with(|| Share::new(connections, pool.kib.clone()))
             .clone()
     }

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use api::{Health, Identity, PublicDirectory};
-use authority::{Authority, Paths, read_credential_list};
+use authority::{Authority, Issuer, Paths, read_credential_list};
 use directory::{CredentialList, GroupVersion, Member, ServerId};
 use orders::Folder;
 
@@ -44,7 +44,7 @@ enum Action {
     Publish(Publish),
 }
 
-/// Write a folder with a new key and certificate. This needs the root key, but not a running group
+/// Write a folder with a new key and certificate. This needs the root key or --issuer, but not a running group
 #[derive(clap::Args)]
 struct Issue {
     role: Role,
@@ -58,6 +58,9 @@ struct Issue {
     // may be in use. Turn it on when that key is lost, stolen or due to be changed. See journal/credentials.md.
     #[arg(long)]
     replace: bool,
+    /// Certify it with this delegated key, from `wrenfield credential issue issuer`, and not the root's
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["replace", "drop_limits"])]
+    issuer: Option<PathBuf>,
     #[command(flatten)]
     limits: LimitFlags,
     #[command(flatten)]
@@ -84,6 +87,8 @@ enum Role {
     Provisioner,
     /// May send commands to vehicles, and read no reports
     Sender,
+    /// May give short-lived credentials without the root key
+    Issuer,
     /// Replaces the certificate of a server that exists
     Server,
 }
@@ -154,6 +159,9 @@ impl Credential {
 
 impl Issue {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        if let Some(folder) = &self.issuer {
+            return self.run_as(&Issuer::open(folder)?, paths);
+        }
         let mut authority = Authority::open(paths.dir())?;
         let mut audience = Audience::find(&self.target, paths);
         let mut is_rolling = false;
@@ -182,7 +190,13 @@ impl Issue {
                 authority.servers().catch_up(&seen.layout)?;
             }
         }
-        let holder = self.holder(&authority)?;
+        let holder = match self.role {
+            Role::Server => Identity::Server(find_server(
+                &authority.plan().members_in_service()?,
+                &self.name,
+            )?),
+            _ => self.holder("")?,
+        };
         let version = seen.map_or(authority.directory().group_version(), |it| it.group_version);
         let layout = seen.map_or_else(|| authority.layout(), |it| it.layout.clone());
         let is_server = matches!(holder, Identity::Server(_));
@@ -199,7 +213,17 @@ impl Issue {
             "{holder} is in use; choose another name, or end its key and make a new one with --replace"
         );
         let in_use = earlier.as_ref().filter(|it| !it.revoked);
-        let limits = earlier.as_ref().and_then(|it| it.limits.as_deref());
+        let folder = (self.out.clone()).unwrap_or_else(|| paths.credential_folder(&holder));
+        // A sender's record shows no limits.
+        let there = api::Credentials::load(&folder)
+            .ok()
+            .filter(|it| *it.identity() == holder);
+        let limits = earlier.as_ref().and_then(|it| {
+            let certified = there.as_ref().filter(|there| there.holder().key == it.key);
+            it.limits
+                .as_deref()
+                .or(certified.map(|it| it.holder().scope.limits()))
+        });
         let reached = audience.as_mut().ok().filter(|it| it.directory.is_some());
         let scope = (self.limits).scope_for(
             &holder,
@@ -213,12 +237,16 @@ impl Issue {
                 || GroupVersion::needed_by(&holder) <= version && scope == Default::default(),
             api::Refusal::NotMigrated
         );
-        let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
+        ensure!(
+            GroupVersion::needed_by(&holder) <= version,
+            "{}. Issue this where the group can be reached, once that is done",
+            api::Refusal::NotFinalised
+        );
         check_is_free(&folder, &holder)?;
         // Only the earlier certificate has the earlier list. Without it, the reader is told to check its cursors.
-        let scope = match api::Credentials::load(&folder) {
-            Ok(earlier) => scope.succeeding(&earlier.holder().scope),
-            Err(_) => scope,
+        let scope = match there {
+            Some(earlier) => scope.succeeding(&earlier.holder().scope),
+            None => scope,
         };
         if let Identity::Server(id) = holder {
             let harms = match &mut audience {
@@ -266,14 +294,28 @@ impl Issue {
         Ok(())
     }
 
-    fn holder(&self, authority: &Authority) -> anyhow::Result<Identity> {
+    fn run_as(&self, issuer: &Issuer, paths: &Paths) -> anyhow::Result<()> {
+        let holder = self.holder(&format!(".{}", issuer.identity().role_and_name().1))?;
+        // Only to look names up, and only if this machine has credentials for that.
+        let group = self
+            .limits
+            .names_vehicles()
+            .then(|| self.target.connect(paths));
+        let mut group = group.and_then(Result::ok);
+        let scope = (self.limits).scope_from(issuer, &holder, paths, group.as_mut())?;
+        let folder = (self.out.clone()).unwrap_or_else(|| paths.credential_folder(&holder));
+        check_is_free(&folder, &holder)?;
+        issuer.issue(&holder, &scope, &folder)?;
+        let limits = limits::describe(scope.limits());
+        println!("issued {holder} in {}: {limits}", folder.display());
+        Ok(())
+    }
+
+    /// `suffix` follows the name.
+    fn holder(&self, suffix: &str) -> anyhow::Result<Identity> {
         let role = match self.role {
-            Role::Server => {
-                return Ok(Identity::Server(find_server(
-                    &authority.plan().members_in_service()?,
-                    &self.name,
-                )?));
-            }
+            Role::Server => bail!("only the root key or a provisioner certifies a server"),
+            Role::Issuer => Identity::Issuer,
             Role::Reader => Identity::Reader,
             Role::Admin => Identity::Admin,
             Role::Scraper => Identity::Scraper,
@@ -293,7 +335,7 @@ impl Issue {
                 && name.trim_matches('-') == name,
             "a name is 1 to 63 lower-case letters and digits, with '-' allowed between them"
         );
-        Ok(role(name.clone()))
+        Ok(role(format!("{name}{suffix}")))
     }
 }
 
@@ -388,7 +430,8 @@ impl Revoke {
                 record.value.clone()
             }
             [] => bail!(
-                "{} has no credential called {name}; see `wrenfield credential list`, and for a server `wrenfield remove`",
+                "{} has no credential called {name}; see `wrenfield credential list`, and for a server `wrenfield remove`. \
+                 What an issuer gave ends when it expires, or when that issuer is revoked",
                 file.display()
             ),
             several => bail!(
@@ -427,6 +470,9 @@ impl Revoke {
             println!(
                 "the trackers that {holder} fitted still work; `wrenfield replacements --workshop {name}` lists them, and can undo them"
             );
+        }
+        if matches!(holder, Identity::Issuer(_)) {
+            println!("every credential that {holder} gave ends with it");
         }
         if matches!(holder, Identity::Provisioner(_)) {
             paths.distrust_provisioner(&holder)?;

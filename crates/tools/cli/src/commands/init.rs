@@ -36,6 +36,14 @@ pub struct Init {
     // those files. Turn it on when an address or a router changes. See journal/real-anycast.md.
     #[arg(long, conflicts_with = "example")]
     update: bool,
+    /// Ask for a passphrase, and write the root key and its successor only under that
+    // Whoever reads those files then lacks the keys. Off by default, since a passphrase that is lost loses both. Turn it
+    // on for any group that matters. See journal/issuers-expiry-and-passphrases.md.
+    #[arg(long, conflicts_with_all = ["example", "update"])]
+    passphrase: bool,
+    /// Likewise, but take the passphrase from this file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["example", "update"])]
+    new_passphrase_file: Option<PathBuf>,
 }
 
 impl Init {
@@ -49,7 +57,10 @@ impl Init {
         };
         let mut plan = Plan::load(&plan)?;
         plan.hear_any_anycast_address();
-        let authority = Authority::found(paths.dir(), &plan)?;
+        let file = self.new_passphrase_file.as_deref();
+        let passphrase =
+            (self.passphrase || file.is_some()).then(|| crate::passphrases::choose(file));
+        let authority = Authority::found_under(paths.dir(), &plan, passphrase.transpose()?)?;
 
         let dir = paths.dir().display();
         println!(

@@ -3,23 +3,26 @@
 use std::{
     collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use api::{Identity, Name, Refusal, Scope, WallTime};
-use authority::Paths;
-use directory::{Layout, Limits};
+use authority::{Issuer, Paths};
+use directory::{Issues, Layout, Limits};
 use wire::SessionId;
 
 use crate::{group::Group, spreadsheet, text, times};
 
 /// A fleet of two million replaces about 160 trackers a day, at many workshops.
 const USUAL_REPLACEMENTS_A_DAY: u32 = 20;
+/// A working day.
+const USUAL_LONGEST_LIFE: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Limits, for a reader or a workshop")]
+#[command(next_help_heading = "Limits")]
 pub struct LimitFlags {
-    /// End it at this time, like 2027-12-31T23:59:59Z, or after this long, like 90d [default: never]
+    /// End it at this time, like 2027-12-31T23:59:59Z, or after this long, like 90d [default: never, or as late as --issuer may]
     #[arg(long, value_name = "WHEN", value_parser = times::deadline)]
     expires: Option<WallTime>,
     /// Let it reach only the vehicles of these regions
@@ -31,6 +34,12 @@ pub struct LimitFlags {
     /// How many trackers a workshop may replace in any 24 hours [default: 20]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     replacements_a_day: Option<u32>,
+    /// The roles that an issuer may give [default: reader]
+    #[arg(long, value_name = "ROLE,...", value_delimiter = ',', value_parser = Scope::ISSUABLE_ROLES)]
+    roles: Option<Vec<String>>,
+    /// The longest that an issuer's credentials may last [default: 12h]
+    #[arg(long, value_name = "SPAN", value_parser = times::whole_seconds)]
+    max_life: Option<Duration>,
     /// With --replace, leave out a limit that the old key had
     // It widens a credential under its own name. Off by default, since a key that was only being renewed would otherwise
     // come to see the whole fleet. Turn it on when that is meant. See journal/workshops-and-limits.md.
@@ -48,19 +57,12 @@ impl LimitFlags {
         group: Option<&mut Group>,
     ) -> anyhow::Result<Scope> {
         let is_a_workshop = matches!(holder, Identity::Workshop(_));
-        ensure!(
-            is_a_workshop || self.replacements_a_day.is_none(),
-            "--replacements-a-day is only for a workshop"
-        );
+        self.check_suit(holder)?;
         let given = [
             self.expires.is_some(),
             self.regions.is_some(),
             self.vehicles.is_some(),
         ];
-        ensure!(
-            is_a_workshop || matches!(holder, Identity::Reader(_)) || !given.contains(&true),
-            "--expires, --region and --vehicles are only for a reader or a workshop"
-        );
         if let Some(it) = earlier.filter(|_| !self.drop_limits) {
             let had = [
                 it.expires.is_some(),
@@ -88,9 +90,91 @@ impl LimitFlags {
             expires: self.expires,
             regions: self.regions.clone().map(BTreeSet::from_iter),
             vehicles: None,
+            issues: (matches!(holder, Identity::Issuer(_)).then(|| self.issues())).transpose()?,
         };
         let sessions = (self.vehicles.as_deref()).map(|it| read_sessions(it, paths, group));
         Ok(Scope::new(limits, sessions.transpose()?))
+    }
+
+    /// For a credential that `issuer` gives. A limit that is left out is the issuer's own.
+    pub fn scope_from(
+        &self,
+        issuer: &Issuer,
+        holder: &Identity,
+        paths: &Paths,
+        group: Option<&mut Group>,
+    ) -> anyhow::Result<Scope> {
+        let (ours, name, now) = (issuer.scope().limits(), issuer.identity(), times::now());
+        ensure!(
+            !issuer.scope().has_expired(now),
+            "{name} has expired; `wrenfield credential issue issuer` makes another, beside the root key"
+        );
+        let life_s = ours.issues.as_ref().map_or(0, |it| it.longest_life_s);
+        let latest = WallTime((now.0 + u64::from(life_s) * 1000).next_multiple_of(1000));
+        let latest = ours.expires.map_or(latest, |it| it.min(latest));
+        let limits = Limits {
+            expires: self.expires.or(Some(latest)),
+            regions: (self.regions.clone().map(BTreeSet::from_iter)).or(ours.regions.clone()),
+            ..Limits::default()
+        };
+        (issuer
+            .scope()
+            .may_issue(holder, &Scope::new(limits.clone(), None)))
+        .with_context(|| format!("{name} cannot issue that"))?;
+        self.check_suit(holder)?;
+        ensure!(
+            limits.expires <= Some(latest),
+            "{name} may give nothing that lasts past {}; give an earlier --expires, or none",
+            times::date(latest)
+        );
+        let sessions = (self.vehicles.as_deref()).map(|it| read_sessions(it, paths, group));
+        Ok(Scope::new(limits, sessions.transpose()?))
+    }
+
+    pub fn names_vehicles(&self) -> bool {
+        self.vehicles.is_some()
+    }
+
+    /// No server would hold the role to any other limit.
+    fn check_suit(&self, holder: &Identity) -> anyhow::Result<()> {
+        let role = holder.role_and_name().0;
+        ensure!(
+            self.replacements_a_day.is_none() || role == "workshop",
+            "--replacements-a-day is only for a workshop"
+        );
+        ensure!(
+            self.roles.is_none() && self.max_life.is_none() || role == "issuer",
+            "--roles and --max-life are only for an issuer"
+        );
+        ensure!(
+            matches!(role, "reader" | "workshop")
+                || self.vehicles.is_none() && (self.regions.is_none() || role == "issuer"),
+            "--region and --vehicles are only for a reader or a workshop, and --region for an issuer too"
+        );
+        ensure!(
+            self.expires.is_none() || !matches!(role, "server" | "provisioner"),
+            "no clock may cut a server off, so neither a server nor the provisioner that certifies it can expire; end \
+             them with `wrenfield remove` and `wrenfield credential revoke`"
+        );
+        Ok(())
+    }
+
+    fn issues(&self) -> anyhow::Result<Issues> {
+        let roles = BTreeSet::from_iter(self.roles.clone().unwrap_or(vec!["reader".into()]));
+        ensure!(
+            self.regions.is_none() || roles.iter().all(|it| it == "reader"),
+            "only a reader can be held to regions, so an issuer with --region can have no other --roles"
+        );
+        let life_s = self.max_life.unwrap_or(USUAL_LONGEST_LIFE).as_secs();
+        ensure!(
+            (1..=90 * 86_400).contains(&life_s),
+            "give a --max-life from 1s to 90d, since what an issuer gives cannot be revoked by itself"
+        );
+        let longest_life_s = life_s as u32;
+        Ok(Issues {
+            roles,
+            longest_life_s,
+        })
     }
 }
 
@@ -169,6 +253,10 @@ fn check_with(
 
 pub fn describe(limits: &Limits) -> String {
     let each = [
+        limits.issues.as_ref().map(|it| {
+            let life = humantime::format_duration(Duration::from_secs(it.longest_life_s.into()));
+            format!("issues {} for {life}", text::list(&it.roles))
+        }),
         (limits.replacements_a_day).map(|it| format!("{it} a day")),
         (limits.regions.as_ref()).map(|it| format!("in {}", text::list(it))),
         limits.vehicles.map(|it| text::count(it, "vehicle")),

@@ -12,7 +12,7 @@ use api::{
     Client, Credentials, Identity, Refusal, Registration, Rollback, Summary,
     vehicles::VehiclesQuery,
 };
-use authority::{Authority, Paths};
+use authority::{Authority, KeyFile, Paths};
 use directory::{Credential, GroupVersion, LogId, ServerId, Statements};
 use orders::{Current, Members, Servers, Unheard};
 use wire::SessionId;
@@ -35,7 +35,7 @@ const COLD_START: Duration = Duration::from_secs(10);
 /// How often a roll begins again because the old root has signed more. Its thief could keep that up.
 const MAX_REFUSALS: usize = 4;
 
-/// Replace the root key, because it is old, lost or stolen
+/// Replace the root key, because it is old, lost or stolen, or keep it under a passphrase
 ///
 /// Run `root roll`, give every server and operator new credentials with `credential issue`, and then run
 /// `root retire`. Vehicles follow by themselves, however long they sleep.
@@ -49,6 +49,7 @@ pub struct Root {
 enum Action {
     Roll(Roll),
     Retire(Retire),
+    Passphrase(crate::passphrases::SetPassphrase),
 }
 
 /// Make the successor the root, and name its own successor. It is also a `rekey --fresh`, and is safe to repeat
@@ -104,6 +105,7 @@ impl Root {
         match self.action {
             Action::Roll(roll) => roll.run(paths),
             Action::Retire(retire) => retire.run(paths),
+            Action::Passphrase(set) => set.run(paths),
         }
     }
 }
@@ -134,6 +136,11 @@ impl Roll {
                     Ok(())
                 })?;
             }
+        }
+        if KeyFile::is_encrypted(&paths.root_key()) && !KeyFile::is_encrypted(&self.key) {
+            eprintln!(
+                "warning: the old root key had a passphrase, and the new one has none; see `wrenfield root passphrase`"
+            );
         }
         let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
         let mut authority = match roll() {

@@ -329,6 +329,9 @@ pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Res
             authority.servers().retire(id)?;
         }
         Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
+        Err(error @ authority::Error::Locked(..)) => {
+            eprintln!("warning: the plan here still lists server {id}: {error}")
+        }
         Err(error) => return Err(error.into()),
     }
     let retired = paths

@@ -350,6 +350,7 @@ impl Drop for Group {
                 .into_iter()
                 .flatten()
                 .flatten()
+                .filter(|it| it.path().extension().is_some_and(|it| it == "log"))
             {
                 eprintln!(
                     "--- {:?}\n{}",
