@@ -9,10 +9,11 @@ info:
     save batches. A revoked one is answered with 403, except at `POST /v1/credentials`, which takes only what the root has signed.
     A reader, gateway or admin may keep 2,048 connections to a server,
     and any other 16. One more gets 503.
-    Server N's own certificate is for the names `N.server.wrenfield` and
+    A certificate from an issuer is sent with the issuer's own. Every call leaves a line in the server's audit log.
+    Server N's own certificate is for its advertised host, and for the names `N.server.wrenfield` and
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 
-    A reader's or a workshop's certificate may expire, and is then refused by TLS, or with 403 on an open connection. It may
+    Any caller's certificate may expire, and is then refused by TLS, or with 403 on an open connection. A reader's or a workshop's may
     also be held to some regions or vehicles. Such a reader may get only `/v1/vehicles`, `/v1/vehicles/{name}`, a session and
     its reports, the feed, `/v1/directory`, `/v1/health` and this file. Pages and look-ups leave other vehicles out, so a page
     may be empty with more to come. Another vehicle's session, or a cursor for a shard with none of its own, gets 403.

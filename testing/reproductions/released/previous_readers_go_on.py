@@ -47,7 +47,7 @@ has_given = lambda count: len(fed.read_text().splitlines()) >= count or follower
 try:
     wait_for("the follower's first report", lambda: has_given(1))
     g.do("placement", "--zone", "west=s1", most=0)
-    for role in "reader", "enroller", "sender", "gateway", "workshop":
+    for role in "reader", "enroller", "sender", "gateway", "workshop", "issuer":
         g.do("credential", "issue", role, f"some-{role}", most=0)
     g.do("credential", "revoke", "some-sender")
     need(g.send("van", ["later"], via=1), "an ack")

@@ -55,10 +55,26 @@ fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
 }
 
 impl AuditFile {
-    /// The path `-` is standard output.
+    /// The path `-` is standard output. A wrong path is an error, but a full or failing disk must not keep a server down.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let mut sink = Sink::open(path, MAX_FILE_BYTES)?;
-        Self::writing_with(move |lines| sink.write(lines))
+        use io::ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied};
+        let path = path.to_owned();
+        let open = move || Sink::open(&path, MAX_FILE_BYTES);
+        let mut sink = match open() {
+            Err(it)
+                if matches!(
+                    it.kind(),
+                    NotFound | PermissionDenied | IsADirectory | NotADirectory
+                ) =>
+            {
+                return Err(it);
+            }
+            opened => opened.ok(),
+        };
+        Self::writing_with(move |lines| match &mut sink {
+            Some(sink) => sink.write(lines),
+            None => sink.insert(open()?).write(lines),
+        })
     }
 
     fn writing_with(
