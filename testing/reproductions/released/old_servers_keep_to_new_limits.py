@@ -40,4 +40,6 @@ issue("issuer", "sso", "--roles", "admin", "--api", g.addresses(9)[2], dir=ahead
 issue("admin", "ada", "--issuer", f"{g.root}/sso").check_returncode()
 need(opens("ada", 5), "today's server to take what the issuer gave")
 taken = [holder for holder in ("ada", "sso", "brief") if opens(holder, 1)]
-verdict(taken, f"of an issuer, its admin and an expired one, an old server took: {', '.join(taken) or 'none'}")
+verdict(
+    taken, f"of an issuer, its admin and an expired one, an old server took: {', '.join(taken) or 'none'}"
+)

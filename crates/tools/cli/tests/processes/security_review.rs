@@ -185,7 +185,7 @@ fn an_issuer_gives_short_lived_credentials_without_the_root_key_until_it_is_revo
     assert!(admins.ending_in(entries.next().unwrap()).is_some());
 
     // A restored group goes on with the one issuer, and not with the other.
-    group.restore("--from lake --to new-lake --revoked /dev/null");
+    group.restore("--from lake --revoked /dev/null");
     for holder in ["ada", "cy"] {
         let id = group.paths.admin().join("group.id");
         fs::copy(id, group.path(holder).join("group.id")).unwrap();
