@@ -20,4 +20,5 @@ Nothing changed for vehicles. [The signed list of addresses](the-signed-list-of-
 
 - An `emptyDir` can be written by any user, so the server refused to keep its restart proof there, and every crash would have counted as a reboot. The manifest now names a folder inside it. The schemas could not have shown that, so the image's check mounts folders as Kubernetes does, and takes its variables from the manifest.
 - Buildah 1.28 let the image's `VOLUME` hide the folder that was mounted in its place. We dropped that line, since an anonymous volume is no place for reports anyway.
+- A real API server, of Kubernetes 1.34.3 and with no nodes, accepted every manifest with no warning under the `restricted` policy for pods.
 - `crun` would not start a container on the machine that we had, whose cgroups are hybrid. So the check uses a chroot, as the package's does, and no container runtime has run the image.

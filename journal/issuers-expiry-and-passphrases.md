@@ -28,7 +28,7 @@ Three other places had assumed that only the root makes callers:
 
 - Shares of connections were by key, so an issuer could have made any number. They are now by issuer and role.
 - A line in the list of endings had one certificate, so a restore would not have believed an issued admin's erasure. It now has the issuer's too.
-- 0.3.0's consumers cannot parse a directory that names an issuer, so they are given it without those records.
+- 0.3.0's consumers cannot parse a directory that names an issuer, so they are given it without those records. We first took them to name no version, and the run with that release's real program showed that they name version 3.
 
 ## Passphrases
 

@@ -26,3 +26,15 @@ Reasons are logged only where the text is our own. A parser's message may quote 
 When the buffer is full we lose lines and say how many. Refusing calls instead would let a full log disk stop gateways' acks and revocations. Changes have a second 8 MiB, so that a flood of reads cannot hide one.
 
 Our first version refused to start if it could not open the file. Then the disk filled during a test, which showed that a full log disk would have kept a restarted server down. Now only a wrong path does.
+
+## What it costs
+
+One client made 10,000 calls to a route that does not exist, at 5,400 to 8,300 a second, alternately to a server with the log and to one without. This was a development build on a crowded machine, so the figures are rough. We did not measure a release build, or real queries beside a fleet.
+
+| CPU for each call, in µs | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The API's thread, with the log | 37.5 | 32.0 | 37.1 |
+| The same, without | 30.7 | 30.2 | 37.5 |
+| The writer's thread | 0.33 | 0.26 | 0.31 |
+
+All 30,000 calls had their lines, of 244 bytes each. The loop does none of this work. A server whose log was a pipe that nobody read, and one whose log was `/dev/full`, both counted their lost lines and went on acknowledging.
