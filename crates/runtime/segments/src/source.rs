@@ -60,6 +60,28 @@ impl ReadAt for Bytes {
     }
 }
 
+/// One range of a piece, in memory.
+pub(crate) struct Window {
+    pub id: PieceId,
+    /// The length of the piece.
+    pub whole: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+impl ReadAt for Window {
+    fn bytes(&self) -> u64 {
+        self.whole
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let start = offset.checked_sub(self.offset).map(|it| it as usize);
+        let start = start.filter(|it| it.saturating_add(len) <= self.bytes.len());
+        let start = start.ok_or_else(|| Error::damaged(self.id, "an index points astray"))?;
+        Ok(self.bytes.slice(start..start + len))
+    }
+}
+
 /// Saves round trips to a distant source. A lookup's small reads come in runs, such as a page of each
 /// column, and this serves a run with one larger read.
 pub struct ReadAhead<'a> {

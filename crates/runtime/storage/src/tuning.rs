@@ -16,6 +16,8 @@ pub struct Tuning {
     pub log_scrub_interval: Duration,
     /// Changing this changes the bytes of history's files, as another build might.
     pub row_group_rows: usize,
+    /// A purge has the store copy no shorter range, since S3 would refuse to.
+    pub min_copy_bytes: u64,
     /// Of the cache of parts that queries have read from peers. Every read ends, however small it is.
     pub decoded_bytes: usize,
     /// A scan may want few of a segment's reports, so it stops once it has passed over this many.
@@ -50,6 +52,7 @@ impl Default for Tuning {
             give_up_after: Duration::from_secs(30),
             log_scrub_interval: Duration::from_secs(600),
             row_group_rows: segments::ROW_GROUP_ROWS,
+            min_copy_bytes: archive::MIN_PART_BYTES,
             decoded_bytes: 128 << 20,
             // About 10 ms of work.
             reports_a_scan: 100_000,

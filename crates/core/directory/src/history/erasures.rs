@@ -263,9 +263,14 @@ impl Erasures {
 
     /// Says whether a report belongs in the segment `id`. `None` if that is purged of erasures that this list lacks.
     pub fn filter_for(&self, id: SegmentId) -> Option<impl Fn(SessionId, u64) -> bool + use<>> {
-        let purged = self.all().get(..id.purged as usize)?;
-        let below = BTreeMap::from_iter(purged.iter().map(|it| (it.session, it.below)));
+        let below = self.bounds_for(id)?;
         Some(move |session, seq| below.get(&session).is_none_or(|below| seq >= *below))
+    }
+
+    /// The same, as the first report that belongs there of each session that has been erased.
+    pub fn bounds_for(&self, id: SegmentId) -> Option<BTreeMap<SessionId, u64>> {
+        let purged = self.all().get(..id.purged as usize)?;
+        Some(purged.iter().map(|it| (it.session, it.below)).collect())
     }
 
     /// It never takes back any of an earlier one.

@@ -26,7 +26,8 @@ const NEAR: TimeDelta = TimeDelta::seconds(60);
 const DATE_HEADER: &str = "x-amz-date";
 const DATE_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
-const RESERVED: &AsciiSet = &(NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_')).remove(b'~');
+pub(super) const RESERVED: &AsciiSet =
+    &(NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_')).remove(b'~');
 
 /// What all the clients of one bucket share.
 #[derive(Debug, Default)]

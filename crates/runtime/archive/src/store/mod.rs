@@ -4,6 +4,7 @@ mod bulk;
 mod clock;
 mod folder;
 mod foreign_keys;
+mod range_copies;
 mod upload;
 mod versions;
 
@@ -41,7 +42,7 @@ use self::{
     folder::{Folder, RequiredMarks},
     versions::Versions,
 };
-pub use self::{upload::Upload, versions::EarlierVersion};
+pub use self::{range_copies::MIN_PART_BYTES, upload::Upload, versions::EarlierVersion};
 use crate::{Error, Location, credentials};
 
 /// For a request that carries no bytes. Somebody is waiting, and will give up after 4 s. A good store takes a tenth of this.
@@ -353,6 +354,11 @@ impl Store {
     /// The object appears whole or not at all, and replaces any of the same name.
     pub fn upload(&self, name: &str) -> Upload<'_> {
         Upload::new(self, name.into())
+    }
+
+    /// Whether [`Upload::copy`] gives tags.
+    pub fn tags_copies(&self) -> Result<bool, Error> {
+        Ok(self.folder()?.is_none())
     }
 
     /// What `read` makes of an object that is named by its hash, and so never changes. The last few are read only once.

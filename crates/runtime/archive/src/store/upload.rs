@@ -1,11 +1,17 @@
 //! Writes one object of any size, holding one part of it in memory.
 
-use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    io, mem,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::FutureExt;
 use object_store::{MultipartUpload, ObjectStoreExt, multipart::PartId, path::Path as Key};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Store, TRANSFER_TIMEOUT};
+use super::{COPY_TIMEOUT, MIN_PART_BYTES, Store, TRANSFER_TIMEOUT, range_copies::Staged};
 use crate::Error;
 
 /// S3 wants at least 5 MiB, and some stores want every part but the last to be the same size.
@@ -23,6 +29,7 @@ pub struct Upload<'a> {
     multipart: Option<Multipart>,
     /// Where to write the id of a multipart upload.
     note: Option<String>,
+    takes_copies: bool,
 }
 
 enum Multipart {
@@ -30,6 +37,8 @@ enum Multipart {
     Hidden { id: String, parts: Vec<PartId> },
     /// In a folder. Its last step renames a file, and fails if somebody has deleted that.
     Local(Box<dyn MultipartUpload>),
+    /// Likewise, for one that takes copies.
+    Staged(Arc<Staged>),
 }
 
 impl<'a> Upload<'a> {
@@ -40,7 +49,19 @@ impl<'a> Upload<'a> {
             buffer: Vec::new(),
             multipart: None,
             note: None,
+            takes_copies: false,
         }
+    }
+
+    pub fn name(&self) -> &str {
+        self.name.as_ref()
+    }
+
+    /// For an upload that will [copy](Self::copy).
+    #[must_use]
+    pub fn with_copies(mut self) -> Self {
+        self.takes_copies = true;
+        self
     }
 
     /// If S3 comes to keep parts of it, this writes the object `note`, for [`Store::abort_noted_upload`].
@@ -69,15 +90,61 @@ impl<'a> Upload<'a> {
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
+        // What is left when a copy comes must be long enough for a part.
+        let room = PART_BYTES + usize::from(self.takes_copies) * MIN_PART_BYTES as usize;
         while !bytes.is_empty() {
-            if self.buffer.len() == PART_BYTES {
+            if self.buffer.len() == room {
+                let spare = self.buffer.split_off(PART_BYTES);
                 self.send_part()?;
+                self.buffer = spare;
             }
             let fitting;
-            (fitting, bytes) = bytes.split_at(bytes.len().min(PART_BYTES - self.buffer.len()));
+            (fitting, bytes) = bytes.split_at(bytes.len().min(room - self.buffer.len()));
             self.buffer.extend_from_slice(fitting);
         }
         Ok(())
+    }
+
+    /// Appends a range of the object `from`, which the store copies by itself. Unless it is the end of the object, that
+    /// range needs [`MIN_PART_BYTES`], and so does whatever was written since the last.
+    ///
+    /// A bucket gives a *tag*, which in most is a hash of those bytes.
+    pub fn copy(&mut self, from: &str, range: Range<u64>) -> Result<Option<String>, Error> {
+        assert!(self.takes_copies && !range.is_empty());
+        if !self.buffer.is_empty() {
+            self.send_part()?;
+        } else if self.multipart.is_none() {
+            self.begin()?;
+        }
+        let (store, from) = (self.store, Key::from(from));
+        let (id, parts) = match self.multipart.as_mut().expect("it has begun") {
+            Multipart::Hidden { id, parts } => (id, parts),
+            Multipart::Staged(staged) => {
+                let copy = move |it: &Staged| it.copy(&from, range);
+                return on_staged(store, staged, COPY_TIMEOUT, copy).map(|()| None);
+            }
+            Multipart::Local(_) => unreachable!("it takes copies"),
+        };
+        let tag = match store.versions()? {
+            Some(bucket) => {
+                let copy = bucket.copy_part((&from, range), (&self.name, id, parts.len()));
+                store.request(COPY_TIMEOUT, copy)?
+            }
+            // In memory.
+            None => {
+                let (objects, bucket) = (store.objects()?, store.bucket()?.expect(IS_S3));
+                store.request(COPY_TIMEOUT, async {
+                    let bytes = objects.get_range(&from, range).await?;
+                    let tag = format!("{:032x}", xxh3_128(&bytes));
+                    let sent = bucket.put_part(&self.name, id, parts.len(), bytes.into());
+                    sent.await.map(|_| tag)
+                })?
+            }
+        };
+        parts.push(PartId {
+            content_id: tag.clone(),
+        });
+        Ok(Some(tag))
     }
 
     pub fn finish(mut self) -> Result<(), Error> {
@@ -90,6 +157,11 @@ impl<'a> Upload<'a> {
         }
         self.send_part()?;
         let multipart = self.multipart.as_mut().expect("it was checked above");
+        if let Multipart::Staged(staged) = multipart {
+            on_staged(self.store, staged, TRANSFER_TIMEOUT, Staged::complete)?;
+            self.forget();
+            return Ok(());
+        }
         let bucket = self.store.bucket()?;
         self.store.request(TRANSFER_TIMEOUT, async {
             match multipart {
@@ -100,6 +172,7 @@ impl<'a> Upload<'a> {
                         .await
                 }
                 Multipart::Local(upload) => upload.complete().await,
+                Multipart::Staged(_) => unreachable!("it is finished above"),
             }
         })?;
         self.forget();
@@ -110,7 +183,13 @@ impl<'a> Upload<'a> {
         if self.multipart.is_none() {
             self.begin()?;
         }
-        let (part, bucket) = (self.take_buffer().into(), self.store.bucket()?);
+        let part = self.take_buffer();
+        if let Some(Multipart::Staged(staged)) = &self.multipart {
+            return on_staged(self.store, staged, TRANSFER_TIMEOUT, move |it| {
+                it.append(&part)
+            });
+        }
+        let (part, bucket) = (part.into(), self.store.bucket()?);
         // Inside the future, because a folder's store looks for the runtime as soon as it is called.
         self.store.request(TRANSFER_TIMEOUT, async {
             match self.multipart.as_mut().expect("it has begun") {
@@ -120,12 +199,22 @@ impl<'a> Upload<'a> {
                     sent.map(|it| parts.push(it))
                 }
                 Multipart::Local(upload) => upload.put_part(part).await,
+                Multipart::Staged(_) => unreachable!("it is written above"),
             }
         })
     }
 
     fn begin(&mut self) -> Result<(), Error> {
         let store = self.store;
+        if self.takes_copies
+            && let Some(folder) = store.folder()?
+        {
+            let name = self.name.clone();
+            let create = move || Staged::create(&folder, name);
+            let staged = store.in_background(TRANSFER_TIMEOUT, create)?;
+            self.multipart = Some(Multipart::Staged(Arc::new(staged.map_err(unavailable)?)));
+            return Ok(());
+        }
         let Some(bucket) = store.bucket()? else {
             // The library makes the file on its caller's thread, where no timeout could end that.
             let (objects, name) = (store.objects()?, self.name.clone());
@@ -163,9 +252,29 @@ impl<'a> Upload<'a> {
     }
 }
 
+fn on_staged(
+    store: &Store,
+    staged: &Arc<Staged>,
+    timeout: Duration,
+    step: impl FnOnce(&Staged) -> io::Result<()> + Send + 'static,
+) -> Result<(), Error> {
+    let staged = staged.clone();
+    store.counts.requests.fetch_add(1, Relaxed);
+    let outcome = store.in_background(timeout, move || step(&staged));
+    let outcome = outcome.and_then(|it| it.map_err(unavailable));
+    outcome.inspect_err(|_| _ = store.counts.failures.fetch_add(1, Relaxed))
+}
+
+fn unavailable(error: io::Error) -> Error {
+    Error::Unavailable(error.to_string())
+}
+
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
-        if let Some(multipart) = &mut self.multipart
+        if let Some(Multipart::Staged(staged)) = &self.multipart {
+            // Otherwise a sweep does it.
+            let _ = on_staged(self.store, staged, ABORT_TIMEOUT, Staged::abort);
+        } else if let Some(multipart) = &mut self.multipart
             && let Ok(bucket) = self.store.bucket()
         {
             let aborted = self.store.request(ABORT_TIMEOUT, async {
@@ -174,6 +283,7 @@ impl Drop for Upload<'_> {
                         bucket.expect(IS_S3).abort_multipart(&self.name, id).await
                     }
                     Multipart::Local(upload) => upload.abort().await,
+                    Multipart::Staged(_) => unreachable!("it is aborted above"),
                 }
             });
             // Otherwise the parts are left to whoever finds the note, or to the bucket's lifecycle rule.

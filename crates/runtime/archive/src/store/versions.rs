@@ -121,7 +121,7 @@ impl Store {
                 Key::parse(&version.key)?,
                 [("versionId", version.id.as_str())],
             );
-            versions.send(Method::DELETE, &key, &query).await
+            versions.send(Method::DELETE, &key, &query, &[]).await
         });
         match deleted {
             Ok(None) => Err(Error::Invalid("the store cannot delete a version".into())),
@@ -136,7 +136,8 @@ pub(super) struct Versions {
     keys: Option<AwsCredentialProvider>,
     region: String,
     client: HttpClient,
-    prefix: Key,
+    pub bucket: String,
+    pub prefix: Key,
 }
 
 /// Of S3's `ListObjectVersions`.
@@ -181,7 +182,9 @@ impl Versions {
             token,
         });
         let region = bucket.get_config_value(&AmazonS3ConfigKey::Region);
+        let name = bucket.get_config_value(&AmazonS3ConfigKey::Bucket);
         Ok(Self {
+            bucket: name.unwrap_or_default(),
             signer: bucket.with_credentials(Arc::new(blank)).build()?,
             keys,
             region: region.unwrap_or_else(|| "us-east-1".into()),
@@ -194,18 +197,19 @@ impl Versions {
     async fn page(&self, prefix: &str, markers: &[(&str, String)]) -> object_store::Result<Page> {
         let mut query = vec![("versions", ""), ("prefix", prefix)];
         query.extend(markers.iter().map(|(name, value)| (*name, value.as_str())));
-        let body = self.send(Method::GET, &Key::default(), &query).await?;
+        let body = self.send(Method::GET, &Key::default(), &query, &[]).await?;
         let page = body.map(|it| quick_xml::de::from_reader::<_, Page>(&it[..]));
         let page = page.transpose().map_err(failure)?;
         Ok(page.filter(|it| it.contents.is_empty()).unwrap_or_default())
     }
 
     /// `None` if the store does not implement that request.
-    async fn send(
+    pub async fn send(
         &self,
         method: Method,
         key: &Key,
         query: &[(&str, &str)],
+        headers: &[(&'static str, String)],
     ) -> object_store::Result<Option<Bytes>> {
         let mut url = self
             .signer
@@ -215,6 +219,9 @@ impl Versions {
         let mut request = HttpRequest::new(HttpRequestBody::empty());
         *request.method_mut() = method;
         *request.uri_mut() = url.as_str().parse().map_err(failure)?;
+        for (name, value) in headers {
+            (request.headers_mut()).insert(*name, value.parse().map_err(failure)?);
+        }
         // In a header, like every other request, since a store may refuse signed URLs.
         if let Some(keys) = &self.keys {
             AwsAuthorizer::new(&*keys.get_credential().await?, "s3", &self.region)
@@ -235,7 +242,9 @@ impl Versions {
     }
 }
 
-fn failure(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> object_store::Error {
+pub(super) fn failure(
+    source: impl Into<Box<dyn std::error::Error + Send + Sync>>,
+) -> object_store::Error {
     let (store, source) = ("S3", source.into());
     object_store::Error::Generic { store, source }
 }

@@ -1,7 +1,7 @@
 //! The header, and the two levels each of the index of pages and the index of sessions.
 //! The indexes are `postcard` lists of the entries below.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use directory::{Description, PieceId};
 use serde::{Deserialize, Serialize};
@@ -14,11 +14,17 @@ use crate::Key;
 pub const VERSION: u32 = 6;
 /// It has two more columns, and each row group's list of pages is followed by a list of their [`PageEntry::makings`].
 const VERSION_WITH_MAKINGS: u32 = 7;
+/// Those two, for a part that has been [spliced](super::splice).
+const SPLICED_VERSION: u32 = 8;
+const SPLICED_VERSION_WITH_MAKINGS: u32 = 9;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
 /// version keeps this frame, so that a newer format can be told from a flipped bit.
 pub const HEADER_BYTES: usize = 160;
+
+/// About 2 kB, and at the full size so is the list of a part's blocks.
+const SESSIONS_IN_A_BLOCK: usize = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -32,6 +38,9 @@ pub struct Header {
     pub indexes_offset: u64,
     #[serde(skip)]
     pub has_makings: bool,
+    /// Its row groups may lie in any order, and elsewhere than their own indexes say.
+    #[serde(skip)]
+    pub is_spliced: bool,
 }
 
 /// A run of the file's bytes.
@@ -43,10 +52,20 @@ pub struct Extent {
     pub checksum: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RowGroupEntry {
     pub first: Key,
     pub index: Extent,
+    /// Where its first page is. A reader works that out.
+    #[serde(skip)]
+    pub start: u64,
+}
+
+impl RowGroupEntry {
+    /// Its pages and its index.
+    pub fn range(&self) -> Range<u64> {
+        self.start..self.index.end()
+    }
 }
 
 /// All columns break their pages at the same rows.
@@ -86,6 +105,36 @@ pub struct SessionEntry {
     pub reports: u64,
 }
 
+/// Appends `entries` to `out`, which begins at `base` in its file.
+fn put_index(out: &mut Vec<u8>, base: u64, entries: &impl Serialize) -> Extent {
+    let bytes = postcard::to_stdvec(entries).expect("a Vec takes any length");
+    let extent = Extent::of(&bytes, base + out.len() as u64);
+    out.extend(bytes);
+    extent
+}
+
+/// The session index and the root, as they lie from `offset` on, with the extents of the list of blocks and of the root.
+pub fn encode_indexes(
+    offset: u64,
+    sessions: &[(SessionId, Range<u64>)],
+    root: &[RowGroupEntry],
+) -> (Vec<u8>, [Extent; 2]) {
+    let (mut bytes, mut blocks) = (Vec::new(), Vec::new());
+    for sessions in sessions.chunks(SESSIONS_IN_A_BLOCK) {
+        let (first, mut previous) = (sessions[0].0, sessions[0].0);
+        let entries = Vec::from_iter(sessions.iter().map(|(session, seqs)| SessionEntry {
+            id_step: session.0 - mem::replace(&mut previous, *session).0,
+            first_seq: seqs.start,
+            reports: seqs.end - seqs.start,
+        }));
+        let block = put_index(&mut bytes, offset, &entries);
+        blocks.push(SessionBlockEntry { first, block });
+    }
+    let sessions = put_index(&mut bytes, offset, &blocks);
+    let root = put_index(&mut bytes, offset, &root);
+    (bytes, [sessions, root])
+}
+
 pub enum BadHeader {
     Damaged,
     Version(u32),
@@ -105,10 +154,11 @@ impl Header {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let version = if self.has_makings {
-            VERSION_WITH_MAKINGS
-        } else {
-            VERSION
+        let version = match (self.is_spliced, self.has_makings) {
+            (false, false) => VERSION,
+            (false, true) => VERSION_WITH_MAKINGS,
+            (true, false) => SPLICED_VERSION,
+            (true, true) => SPLICED_VERSION_WITH_MAKINGS,
         };
         let frame = [*MAGIC, version.to_le_bytes()].concat();
         let mut bytes = postcard::to_extend(self, frame).expect("a Vec takes any length");
@@ -126,8 +176,9 @@ impl Header {
             .split_first_chunk()
             .ok_or(BadHeader::Damaged)?;
         match u32::from_le_bytes(*version) {
-            version @ (VERSION | VERSION_WITH_MAKINGS) => Ok(Self {
-                has_makings: version == VERSION_WITH_MAKINGS,
+            version @ VERSION..=SPLICED_VERSION_WITH_MAKINGS => Ok(Self {
+                has_makings: matches!(version, VERSION_WITH_MAKINGS | SPLICED_VERSION_WITH_MAKINGS),
+                is_spliced: version >= SPLICED_VERSION,
                 ..postcard::from_bytes(fields).map_err(|_| BadHeader::Damaged)?
             }),
             unknown => Err(BadHeader::Version(unknown)),
@@ -150,6 +201,14 @@ impl Extent {
 
     pub fn end(self) -> u64 {
         self.offset.saturating_add(self.len.into())
+    }
+
+    /// `by` wraps, to move it back.
+    pub fn shifted(self, by: u64) -> Self {
+        Self {
+            offset: self.offset.wrapping_add(by),
+            ..self
+        }
     }
 }
 

@@ -14,16 +14,21 @@
 //!
 //! The session index says which reports of each session the part holds, in blocks that one list names.
 //! So a search passes over a part without reading a row group.
+//!
+//! A purge may [splice] an archived part, which moves its row groups.
 
 mod columns;
 mod excerpts;
 mod index;
 mod reader;
+mod splice;
 mod statistics;
 mod writer;
 
 pub(crate) use columns::Page;
+pub use index::HEADER_BYTES;
 pub(crate) use reader::Pages;
 pub use reader::{Part, Whereabouts};
+pub use splice::{Splice, spliced_in};
 pub use statistics::{MAX_EMPTY_PART_BYTES, Statistics};
 pub use writer::{ROW_GROUP_ROWS, Sink, Writer};

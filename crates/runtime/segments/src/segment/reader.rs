@@ -1,7 +1,7 @@
 //! Reads one part of a segment. No byte is parsed or handed on before its checksum has matched.
 
 use std::{
-    io, mem,
+    io,
     ops::{ControlFlow, Range},
     vec,
 };
@@ -21,16 +21,16 @@ use super::{
         SessionEntry,
     },
 };
-use crate::{Error, FIRST_KEY, Key, Source};
+use crate::{Error, FIRST_KEY, Key, Source, source::Window};
 
 /// Typical reports, in two or three excerpts.
 const MAX_REPORTS_IN_EXCERPTS: u64 = 64;
 
 pub struct Part<'a> {
-    source: Source<'a>,
-    header: Header,
+    pub(super) source: Source<'a>,
+    pub(super) header: Header,
     /// A nearer [copy](Self::copy_indexes) of the header and the indexes.
-    indexes: Option<Source<'a>>,
+    pub(super) indexes: Option<Source<'a>>,
     reads_excerpts: bool,
 }
 
@@ -202,7 +202,7 @@ impl<'a> Part<'a> {
     }
 
     /// Each of those, with the numbers from its first report to its last.
-    fn spans(&self) -> Result<Vec<(SessionId, Range<u64>)>, Error> {
+    pub(super) fn spans(&self) -> Result<Vec<(SessionId, Range<u64>)>, Error> {
         let mut spans = Vec::new();
         for SessionBlockEntry { first, block } in self.read_index(self.header.sessions)? {
             let mut id = first.0;
@@ -275,16 +275,64 @@ impl<'a> Part<'a> {
 
     /// Starts at the page where `from` is, or would be.
     pub(crate) fn pages(&self, from: Key) -> Result<Pages<'_>, Error> {
+        let mut row_groups = self.row_groups()?;
+        row_groups.drain(..position(&row_groups, from, |row_group| row_group.first));
+        self.pages_of(row_groups, from)
+    }
+
+    /// In order of key. Each begins where the one before it in the file ends.
+    pub(super) fn row_groups(&self) -> Result<Vec<RowGroupEntry>, Error> {
         let mut row_groups: Vec<RowGroupEntry> = self.read_index(self.header.root)?;
-        let before = position(&row_groups, from, |row_group| row_group.first);
-        let offset = row_groups
-            .drain(..before)
-            .next_back()
-            .map_or(HEADER_BYTES as u64, |row_group| row_group.index.end());
+        let (mut in_the_file, mut end) = (Vec::from_iter(&mut row_groups), HEADER_BYTES as u64);
+        in_the_file.sort_by_key(|it| it.index.offset);
+        for row_group in in_the_file {
+            (row_group.start, end) = (end, row_group.index.end());
+            if row_group.start > row_group.index.offset || end > self.header.indexes_offset {
+                return Err(Error::damaged(self.id(), "its row groups overlap"));
+            }
+        }
+        Ok(row_groups)
+    }
+
+    /// This part, but with only the bytes of `range`, which it reads in one go.
+    pub(super) fn with_only(&self, range: Range<u64>) -> Result<Part<'static>, Error> {
+        let bytes = (self.source).read_at(range.start, (range.end - range.start) as usize)?;
+        Ok(Part {
+            source: Box::new(Window {
+                id: self.id(),
+                whole: self.source.bytes(),
+                offset: range.start,
+                bytes,
+            }),
+            header: self.header,
+            indexes: None,
+            reads_excerpts: false,
+        })
+    }
+
+    /// Those that fill a row group, in the order of the file.
+    pub(super) fn extents_of(&self, row_group: &RowGroupEntry) -> Result<Vec<Extent>, Error> {
+        let (pages, ..) = self.read_page_index(row_group.index)?;
+        let columns = (0..COLUMNS + MAKING_COLUMNS)
+            .flat_map(|column| pages.iter().filter_map(move |page| page.column(column)));
+        Ok(columns.chain([row_group.index]).collect())
+    }
+
+    /// Likewise for all that follows the row groups.
+    pub(super) fn last_extents(&self) -> Result<Vec<Extent>, Error> {
+        let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
+        let ends = [self.header.sessions, self.header.root, self.header.footer];
+        Ok(blocks.iter().map(|it| it.block).chain(ends).collect())
+    }
+
+    pub(super) fn pages_of(
+        &self,
+        row_groups: Vec<RowGroupEntry>,
+        from: Key,
+    ) -> Result<Pages<'_>, Error> {
         let mut pages = Pages {
             part: self,
             row_groups: row_groups.into_iter(),
-            offset,
             pages: Default::default(),
         };
         let mut entries = pages.next_row_group(from)?.unwrap_or_default();
@@ -320,25 +368,17 @@ impl<'a> Part<'a> {
             }
             Ok(ControlFlow::Continue(()))
         };
-        let root: Vec<RowGroupEntry> = self.read_index(self.header.root)?;
+        let mut root = self.row_groups()?;
+        root.sort_by_key(|it| it.start);
         for row_group in root
             .iter()
             .filter(|row_group| row_group.index.end() > offset)
         {
-            let (pages, _) = self.read_page_index(row_group.index)?;
-            let columns = (0..COLUMNS + MAKING_COLUMNS)
-                .flat_map(|column| pages.iter().filter_map(move |page| page.column(column)));
-            if let stop @ ControlFlow::Break(_) =
-                send(&Vec::from_iter(columns.chain([row_group.index])))?
-            {
+            if let stop @ ControlFlow::Break(_) = send(&self.extents_of(row_group)?)? {
                 return Ok(stop);
             }
         }
-        let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
-        let ends = [self.header.sessions, self.header.root, self.header.footer];
-        send(&Vec::from_iter(
-            blocks.iter().map(|entry| entry.block).chain(ends),
-        ))
+        send(&self.last_extents()?)
     }
 
     fn read_page(
@@ -371,8 +411,8 @@ impl<'a> Part<'a> {
         Ok(page)
     }
 
-    /// With the rest of the index, which lists their excerpts if they have any.
-    fn read_page_index(&self, extent: Extent) -> Result<(Vec<PageEntry>, Bytes), Error> {
+    /// With the rest of the index, which lists their excerpts if they have any, and how far a splice has moved those.
+    fn read_page_index(&self, extent: Extent) -> Result<(Vec<PageEntry>, Bytes, u64), Error> {
         let (bytes, damaged) = (self.read(extent)?, |why| Error::damaged(self.id(), why));
         let (mut pages, mut rest): (Vec<PageEntry>, _) =
             postcard::take_from_bytes(&bytes).map_err(damaged)?;
@@ -381,13 +421,21 @@ impl<'a> Part<'a> {
             (makings, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
             (pages.iter_mut().zip(makings)).for_each(|(page, it)| page.makings = Some(it));
         }
-        Ok((pages, bytes.slice_ref(rest)))
+        // The index was written straight after the last page, and they move together.
+        let last = pages.last().filter(|_| self.header.is_spliced);
+        let last = last.map(|it| it.makings.map_or(it.columns[COLUMNS - 1], |[.., it]| it));
+        let shift = last.map_or(0, |it| extent.offset.wrapping_sub(it.end()));
+        for page in &mut pages {
+            let extents = (page.columns.iter_mut()).chain(page.makings.iter_mut().flatten());
+            extents.for_each(|it| *it = it.shifted(shift));
+        }
+        Ok((pages, bytes.slice_ref(rest), shift))
     }
 
     /// A row group's pages from the one where `from` would be. A few reports lie in the first two, so those may
     /// come as excerpts.
     fn pages_to_read(&self, index: Extent, from: Key) -> Result<Vec<ToRead>, Error> {
-        let (pages, rest) = self.read_page_index(index)?;
+        let (pages, rest, shift) = self.read_page_index(index)?;
         let (first, mut to_read) = (position(&pages, from, |it| it.first), Vec::new());
         let damaged = |why| Error::damaged(self.id(), why);
         let excerpts: Vec<&[u8]> = match self.reads_excerpts && !rest.is_empty() {
@@ -404,7 +452,7 @@ impl<'a> Part<'a> {
                 continue;
             };
             let Excerpts { lengths, entries } = postcard::from_bytes(encoded).map_err(damaged)?;
-            page.columns[PAYLOAD_COLUMN] = lengths;
+            page.columns[PAYLOAD_COLUMN] = lengths.shifted(shift);
             let mut held = 0..0;
             for ExcerptEntry {
                 first,
@@ -415,7 +463,7 @@ impl<'a> Part<'a> {
                 held = held.end..held.end + usize::from(rows);
                 to_read.push(ToRead {
                     page: PageEntry { first, ..page },
-                    excerpt: Some((held.clone(), payloads)),
+                    excerpt: Some((held.clone(), payloads.shifted(shift))),
                 });
             }
         }
@@ -426,7 +474,7 @@ impl<'a> Part<'a> {
         postcard::from_bytes(&self.read(extent)?).map_err(|error| Error::damaged(self.id(), error))
     }
 
-    fn read(&self, extent: Extent) -> Result<Bytes, Error> {
+    pub(super) fn read(&self, extent: Extent) -> Result<Bytes, Error> {
         let (id, copied) = (self.id(), self.header.indexes());
         if extent.end() > self.header.footer.end() {
             return Err(Error::damaged(id, "its index points past its end"));
@@ -471,8 +519,6 @@ fn bad_copy(id: PieceId) -> impl FnOnce(Error) -> Error {
 pub struct Pages<'a> {
     part: &'a Part<'a>,
     row_groups: vec::IntoIter<RowGroupEntry>,
-    /// Where the first of those begins.
-    offset: u64,
     pages: vec::IntoIter<ToRead>,
 }
 
@@ -496,18 +542,17 @@ impl Pages<'_> {
     }
 
     fn next_row_group(&mut self, from: Key) -> Result<Option<Vec<ToRead>>, Error> {
-        let Some(RowGroupEntry { index, .. }) = self.row_groups.next() else {
+        let Some(row_group) = self.row_groups.next() else {
             return Ok(None);
         };
-        let start = mem::replace(&mut self.offset, index.end());
-        if start < index.end() && index.end() <= self.part.header.footer.end() {
-            self.part.source.prefetch(start..index.end())?;
+        if !row_group.range().is_empty() {
+            self.part.source.prefetch(row_group.range())?;
         }
-        self.part.pages_to_read(index, from).map(Some)
+        self.part.pages_to_read(row_group.index, from).map(Some)
     }
 }
 
-fn position<T>(entries: &[T], key: Key, first: impl Fn(&T) -> Key) -> usize {
+pub(super) fn position<T>(entries: &[T], key: Key, first: impl Fn(&T) -> Key) -> usize {
     entries
         .partition_point(|entry| first(entry) <= key)
         .saturating_sub(1)

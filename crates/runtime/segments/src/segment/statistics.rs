@@ -14,7 +14,7 @@ use parquet::{
 /// A part is longer than this if and only if it has a report, since one row group takes more than this to describe.
 pub const MAX_EMPTY_PART_BYTES: u64 = 512;
 
-pub struct Statistics(ParquetMetaData);
+pub struct Statistics(pub(super) ParquetMetaData);
 
 impl Statistics {
     pub(super) fn in_footer(footer: &Bytes) -> Result<Self> {

@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, BufWriter, Write},
-    mem,
     ops::Range,
     path::Path,
 };
@@ -18,18 +17,12 @@ use super::{
         SCHEMA_WITH_MAKINGS,
     },
     excerpts::Excerpts,
-    index::{
-        Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, SessionBlockEntry,
-        SessionEntry,
-    },
+    index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, encode_indexes},
 };
 use crate::{Key, NewFile, Part, Report, WriteError};
 
 /// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
 pub const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
-
-/// About 2 kB, and at the full size so is the list of a part's blocks.
-const SESSIONS_IN_A_BLOCK: usize = 256;
 
 /// The library writes 8 kB at a time, which nearly doubles the kernel's work.
 const WRITE_BYTES: usize = 256 << 10;
@@ -187,8 +180,15 @@ impl<'a, S: Sink> Writer<'a, S> {
         if self.lengths.len() < self.row_group_rows {
             return Ok(0);
         }
+        self.end_row_group()
+    }
+
+    /// Likewise. It does nothing if no report has been pushed since the last.
+    pub(super) fn end_row_group(&mut self) -> Result<u64, WriteError> {
         let before = self.offset();
-        self.write_row_group().map_err(failed(self.folder))?;
+        if !self.lengths.is_empty() {
+            self.write_row_group().map_err(failed(self.folder))?;
+        }
         Ok(self.offset() - before)
     }
 
@@ -201,9 +201,10 @@ impl<'a, S: Sink> Writer<'a, S> {
         if !self.lengths.is_empty() {
             self.write_row_group()?;
         }
-        let (indexes_offset, sessions) = (self.offset(), self.write_session_index()?);
-        let root = mem::take(&mut self.root);
-        let root = self.write_index(&root)?;
+        let indexes_offset = self.offset();
+        let (indexes, [sessions, root]) =
+            encode_indexes(indexes_offset, &self.sessions, &self.root);
+        self.parquet.write_all(&indexes)?;
         let mut sink = self.parquet.into_inner()?;
         let footer = Extent::of(&sink.read_from(root.end())?, root.end());
         let header = Header {
@@ -214,6 +215,7 @@ impl<'a, S: Sink> Writer<'a, S> {
             sessions,
             indexes_offset,
             has_makings: self.makings.is_some(),
+            is_spliced: false,
         };
         sink.overwrite_start(&header.encode())?;
         Ok((sink, header.description()))
@@ -256,7 +258,7 @@ impl<'a, S: Sink> Writer<'a, S> {
         self.lengths.clear();
         self.payloads.clear();
 
-        let mut offset = self.offset();
+        let (start, mut offset) = (self.offset(), self.offset());
         let mut row_group = self.parquet.next_row_group()?;
         for (column, chunk) in chunks.into_iter().enumerate() {
             assert_eq!(
@@ -285,6 +287,7 @@ impl<'a, S: Sink> Writer<'a, S> {
         self.root.push(RowGroupEntry {
             first: pages[0].first,
             index,
+            start,
         });
         Ok(())
     }
@@ -316,23 +319,6 @@ impl<'a, S: Sink> Writer<'a, S> {
             .zip(rows.chunks(PAGE_ROWS))
             .map(of_page)
             .collect()
-    }
-
-    fn write_session_index(&mut self) -> io::Result<Extent> {
-        let mut blocks = Vec::new();
-        for sessions in mem::take(&mut self.sessions).chunks(SESSIONS_IN_A_BLOCK) {
-            let (first, mut previous) = (sessions[0].0, sessions[0].0);
-            let entries = Vec::from_iter(sessions.iter().map(|(session, seqs)| SessionEntry {
-                id_step: session.0 - mem::replace(&mut previous, *session).0,
-                first_seq: seqs.start,
-                reports: seqs.end - seqs.start,
-            }));
-            blocks.push(SessionBlockEntry {
-                first,
-                block: self.write_index(&entries)?,
-            });
-        }
-        self.write_index(&blocks)
     }
 
     fn write_index(&mut self, entries: &impl Serialize) -> io::Result<Extent> {

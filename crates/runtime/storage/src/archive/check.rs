@@ -7,7 +7,7 @@ use directory::Object;
 use server::{Question, StoreCheck, Sweep, Transferred};
 use wire::ShardId;
 
-use super::{Connection, Work, connect, purge, sweep, transfer::answer_once};
+use super::{Connection, Work, checksums, connect, purge, sweep, transfer::answer_once};
 use crate::shared::Shared;
 
 pub fn check(shared: &Arc<Shared>, check: StoreCheck) {
@@ -62,7 +62,7 @@ fn is_unreadable(
 ) -> Result<bool, Error> {
     let path = object.path(connection.group, shard);
     let pace = |bytes| shared.archive.throttle.spend(bytes);
-    match connection.call(|store| store.checksum(&path, pace)) {
+    match connection.call(|store| checksums::of_object(store, &path, pace)) {
         Err(Error::Missing(_)) => Ok(!purge::can_mend(shared, connection, shard, object)?),
         read => Ok(read? != checksum),
     }

@@ -52,16 +52,17 @@ pub(super) fn begun_by(name: &str) -> Option<Object> {
     Object::from_name(name.strip_suffix(PARTS_SUFFIX)?)
 }
 
-/// Begins an upload to `path` on behalf of `shard`. `cleared_by` gives a manifest by which it has no purged report.
+/// Begins `upload` on behalf of `shard`. `cleared_by` gives a manifest by which it has no purged report.
 pub(super) fn begin<'a>(
     shared: &Shared,
-    connection: &'a Connection,
+    connection: &Connection,
     (shard, epoch): (ShardId, u64),
-    path: &str,
+    upload: Upload<'a>,
     cleared_by: impl FnOnce() -> Option<Arc<Manifest>>,
 ) -> Result<Upload<'a>, Error> {
     // A refused write is not noted as the store's failure, since reads may well still work.
-    let upload = (connection.store.upload(path)).abortable(format!("{path}{PARTS_SUFFIX}"))?;
+    let note = format!("{}{PARTS_SUFFIX}", upload.name());
+    let upload = upload.abortable(note)?;
     // A later history has fences of its own.
     connect(shared, Some(epoch))?;
     let folder = folder_of_this_history(shared, connection, "fences", shard);

@@ -5,6 +5,7 @@
 
 mod back_up;
 mod check;
+pub(crate) mod checksums;
 pub mod copies;
 mod earlier_backups;
 mod earlier_versions;
@@ -21,6 +22,7 @@ mod purge;
 mod ranks;
 mod rivals;
 mod sample;
+mod splice;
 mod strays;
 mod sweep;
 mod traces;
@@ -96,6 +98,7 @@ pub enum Work {
     Transfer(ShardId, directory::Piece),
     /// In one of a few lanes, since a shard purges several segments at once.
     Purge(ShardId, directory::Piece, u64),
+    ReadPurged(ShardId, directory::Piece, u64),
     Compare(ShardId),
     CheckLosses(ShardId),
     CheckPurge(ShardId),
@@ -161,6 +164,7 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
         Work::Probe | Work::FindBackup(_) | Work::LeaveFootprint(_) => MAX_PROBES,
         Work::Transfer(..)
         | Work::Purge(..)
+        | Work::ReadPurged(..)
         | Work::Compare(_)
         | Work::CheckLosses(_)
         | Work::CheckPurge(_)

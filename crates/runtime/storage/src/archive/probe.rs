@@ -12,7 +12,7 @@ use server::Endings;
 use types::{ArchiveProbe, KeyRecord, ProbeStep, Probed};
 use wire::ShardId;
 
-use super::{Work, spawn, sweep};
+use super::{Work, checksums, spawn, sweep};
 use crate::{lock, restore::note, shared::Shared};
 
 const MARK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -67,7 +67,7 @@ fn compare(shared: &Shared, probe: &ArchiveProbe, shard: ShardId) -> Result<u64,
         let unlisted = BTreeSet::from_iter(lacking.iter().copied());
         for (object, _) in before.objects().filter(|(it, _)| !unlisted.contains(it)) {
             let pace = |bytes| shared.archive.throttle.spend(bytes);
-            match store.checksum(&object.path(group, shard), pace) {
+            match checksums::of_object(&store, &object.path(group, shard), pace) {
                 Ok(read) if Some(read) == before.checksum_of(object) => {}
                 Ok(_) | Err(Error::Missing(_)) => lacking.push(object),
                 Err(other) => return Err(other),

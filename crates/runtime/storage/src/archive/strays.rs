@@ -448,7 +448,8 @@ impl Stray {
         };
         let path = object.path(connection.group, shard);
         let (sender, cleared_by) = ((sweep.shard, sweep.epoch), || Some(sweep.manifest.clone()));
-        let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
+        let upload = connection.store.upload(&path);
+        let mut upload = fence::begin(shared, connection, sender, upload, cleared_by)?;
         for bytes in chunks() {
             upload.write(&bytes?)?;
         }

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use directory::{Lack, LogId, Object, PieceId, SegmentId};
+use directory::{Description, Lack, LogId, Object, PieceId, SegmentId};
 use segments::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
@@ -21,7 +21,7 @@ use super::{
     Connection, Work, connect, fence, indexes,
     names::{draw_upload, since_1970},
     object::READ_BYTES,
-    purge, spawn,
+    purge, spawn, splice,
     vouchers::{self, Voucher},
 };
 use crate::{lock, pieces::sources::Sources, shared::Shared};
@@ -40,6 +40,9 @@ pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
     let key = match transfer.step {
         TransferStep::Purge { .. } | TransferStep::Salvage { .. } => {
             Work::Purge(shard, object.id.piece, id % PURGE_LANES)
+        }
+        TransferStep::ReadBack if object.id.segment.purged > 0 => {
+            Work::ReadPurged(shard, object.id.piece, id % PURGE_LANES)
         }
         _ => Work::Transfer(shard, object.id.piece),
     };
@@ -86,8 +89,10 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
     match step {
         TransferStep::Upload => {}
         TransferStep::ReadBack => {
-            return read_back(shared, &connection, &object.path(connection.group, shard))
-                .map_err(|error| error.to_string());
+            return match connection.call(|_| splice::read_back(shared, &connection, transfer)) {
+                Err(archive::Error::Missing(_)) => Ok(Transferred::Missing),
+                read => read.map(Transferred::Checksum).map_err(|it| it.to_string()),
+            };
         }
         TransferStep::Purge { erasures } => {
             return upload_purged(shared, &connection, transfer, erasures)
@@ -110,7 +115,7 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         .and_then(|it| CheckedPiece::open(it, shard, object.id));
     let uploaded = part.map_err(Failed::Here).and_then(|piece| {
         match piece.description().fingerprint == object.fingerprint {
-            true => upload(
+            true => upload_whole(
                 shared,
                 &connection,
                 &piece,
@@ -152,12 +157,17 @@ fn upload_purged(
         },
         ..object.id
     };
+    match splice::purge(shared, connection, folder, transfer, id) {
+        Ok(Some(uploaded)) => return Ok(uploaded),
+        Ok(None) => {}
+        Err(error) => tracing::info!("shard {shard}: {object} is written again in full: {error}"),
+    }
     let (file, lacks) = match purge::write(shared, connection, folder, (object, id)) {
         Err(segments::Error::Damaged { .. }) => return Ok(Transferred::Damaged(object)),
         written => written?,
     };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
-    upload(shared, connection, &piece, transfer, (id, lacks))
+    upload_whole(shared, connection, &piece, transfer, (id, lacks))
 }
 
 fn upload_salvaged(
@@ -174,7 +184,7 @@ fn upload_salvaged(
         return Ok(Transferred::Damaged(transfer.object));
     };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
-    upload(shared, connection, &piece, transfer, (id, lacks))
+    upload_whole(shared, connection, &piece, transfer, (id, lacks))
 }
 
 /// The object whose upload left the receipt `name`, and when. The store's own clock may be far from the servers'.
@@ -213,33 +223,66 @@ fn find<'a>(
         .map(ReadAhead::in_bulk)
 }
 
-fn read_back(
-    shared: &Shared,
-    connection: &Connection,
-    path: &str,
-) -> Result<Transferred, archive::Error> {
-    let pace = |bytes| shared.archive.throttle.spend(bytes);
-    match connection.call(|store| store.checksum(path, pace)) {
-        Err(archive::Error::Missing(_)) => Ok(Transferred::Missing),
-        read => read.map(Transferred::Checksum),
-    }
-}
-
 #[derive(Debug, thiserror::Error)]
-enum Failed {
+pub(super) enum Failed {
     #[error(transparent)]
     Here(#[from] segments::Error),
     #[error(transparent)]
     There(#[from] archive::Error),
 }
 
-/// Sends `piece`, which is `id`, under a name that no other upload has. `lacks` are those of the object that it was made from.
-fn upload(
+/// What an upload is of.
+pub(super) struct Content {
+    pub id: PieceId,
+    pub description: Description,
+    /// Those of the object that it was made from.
+    pub lacks: Vec<Lack>,
+    pub has_copies: bool,
+}
+
+fn upload_whole(
     shared: &Shared,
     connection: &Connection,
     piece: &CheckedPiece<'_>,
     transfer: Transfer,
-    (id, mut lacks): (PieceId, Vec<Lack>),
+    (id, lacks): (PieceId, Vec<Lack>),
+) -> Result<Transferred, Failed> {
+    let content = Content {
+        id,
+        description: piece.description(),
+        lacks,
+        has_copies: false,
+    };
+    upload(shared, connection, transfer, content, |upload| {
+        let (mut checksum, mut digest) = (Xxh3::new(), blake3::Hasher::new());
+        for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
+            if shared.is_stopped() {
+                return Err(segments::Error::Stopped.into());
+            }
+            let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
+            shared.archive.throttle.spend(bytes.len() as u64);
+            checksum.update(&bytes);
+            digest.update(&bytes);
+            upload.write(&bytes)?;
+            shared.copy_limits.count(bytes.len());
+        }
+        Ok((checksum.digest(), digest.finalize().into()))
+    })
+}
+
+/// Sends a part under a name that no other upload has. `fill` gives its bytes, and returns their
+/// [checksum and digest](super::checksums).
+pub(super) fn upload(
+    shared: &Shared,
+    connection: &Connection,
+    transfer: Transfer,
+    Content {
+        id,
+        description,
+        mut lacks,
+        has_copies,
+    }: Content,
+    fill: impl FnOnce(&mut archive::Upload<'_>) -> Result<(u64, [u8; 32]), Failed>,
 ) -> Result<Transferred, Failed> {
     let manifest = shared.manifest(transfer.shard);
     let manifest = manifest.ok_or(segments::Error::Unavailable(id))?;
@@ -247,7 +290,7 @@ fn upload(
     let known = manifest.lacks_of(id);
     lacks.retain(|it| !known.contains(it));
     lacks.extend(known);
-    let (description, store) = (piece.description(), &connection.store);
+    let store = &connection.store;
     let object = Object {
         id,
         fingerprint: description.fingerprint,
@@ -258,22 +301,14 @@ fn upload(
     connection.call(|_| Ok(()))?;
     let cleared_by = || (shared.manifest(transfer.shard)).filter(|it| !it.has_purged(object));
     let sender = (transfer.shard, transfer.epoch);
-    let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
-    let (mut checksum, mut digest) = (Xxh3::new(), blake3::Hasher::new());
-    for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
-        if shared.is_stopped() {
-            return Err(segments::Error::Stopped.into());
-        }
-        let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
-        shared.archive.throttle.spend(bytes.len() as u64);
-        checksum.update(&bytes);
-        digest.update(&bytes);
-        upload.write(&bytes)?;
-        shared.copy_limits.count(bytes.len());
-    }
-    let (shard, digest) = (transfer.shard, digest.finalize().into());
+    let upload = match has_copies {
+        true => store.upload(&path).with_copies(),
+        false => store.upload(&path),
+    };
+    let mut upload = fence::begin(shared, connection, sender, upload, cleared_by)?;
+    let (checksum, digest) = fill(&mut upload)?;
     Voucher {
-        shard,
+        shard: transfer.shard,
         id,
         digest,
         lacks,
@@ -296,7 +331,7 @@ fn upload(
     Ok(Transferred::Uploaded {
         object,
         description,
-        checksum: checksum.digest(),
+        checksum,
         lost,
     })
 }

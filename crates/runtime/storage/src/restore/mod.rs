@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     DataDir, Failure,
-    archive::{copies, fence, footprints, vouchers},
+    archive::{checksums, copies, fence, footprints, vouchers},
     backups,
     disk::{
         checkpoint_files::{CHECKPOINT, CheckpointFiles},
@@ -112,7 +112,7 @@ fn missing(store: &Store, backup: &Backup, refill: &Refill) -> Result<Vec<Object
 }
 
 fn is_sound(store: &Store, path: &str, checksum: Option<u64>) -> Result<bool, Error> {
-    match store.checksum(path, drop) {
+    match checksums::of_object(store, path, drop) {
         Err(Error::Missing(_)) => Ok(false),
         found => Ok(Some(found?) == checksum),
     }
@@ -140,7 +140,12 @@ fn new_objects(salvage: &Salvage) -> Vec<(Object, Option<u64>)> {
 pub fn read_back(store: &Store, to: u64, salvage: &Salvage) -> Result<Vec<Object>, Error> {
     let mut damaged = Vec::new();
     for (object, checksum) in new_objects(salvage) {
-        if Some(store.checksum(&object.path(to, salvage.backup.shard), drop)?) != checksum {
+        if Some(checksums::of_object(
+            store,
+            &object.path(to, salvage.backup.shard),
+            drop,
+        )?) != checksum
+        {
             damaged.push(object);
         }
     }
@@ -385,12 +390,12 @@ impl<'a> Copier<'a> {
         checksum: Option<u64>,
     ) -> Result<Option<u64>, Error> {
         let (path, mut bytes) = (copy.path(self.to, self.shard), 0);
-        let found = match self.store.checksum(&path, |piece| bytes += piece) {
+        let found = match checksums::of_object(self.store, &path, |piece| bytes += piece) {
             Err(Error::Missing(_)) => return Ok(None),
             found => found?,
         };
         let source = original.path(self.from, self.shard);
-        if Some(found) == checksum || found == self.store.checksum(&source, drop)? {
+        if Some(found) == checksum || found == checksums::of_object(self.store, &source, drop)? {
             return Ok(Some(bytes));
         }
         self.store.delete(&path).map(|()| None)

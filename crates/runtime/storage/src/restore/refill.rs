@@ -18,9 +18,9 @@ use restore::{EarlierCounts, Holding, PartToRead, Place, Refill, Salvage, number
 use segments::{FIRST_KEY, Part, Source, Writer};
 use server::reports_in;
 use wire::{SessionId, ShardId};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{StoppedDisk, Stores, damaged::sound_pages_of};
+use crate::archive::checksums::of_bytes;
 use crate::pieces::flush::for_history;
 
 /// Writes the segments that `refill` wants as objects of the group `to`, if one is given, and reads each back. `salvage` gets
@@ -66,13 +66,13 @@ pub fn refill(
             let inputs = refill.cover(positions, |it| reader.open_or_decode(it, id))?;
             let merge = |inputs: &[Part<'_>]| {
                 let (bytes, description) = reader.merge(inputs, positions, id).ok()?;
-                Some((xxh3_64(&bytes), description, bytes))
+                Some((of_bytes(&bytes), description, bytes))
             };
             let mut made = inputs.and_then(|it| merge(&it));
             if made.is_none()
                 && let Some((original, stored)) = reader.as_stored(positions, id)?
             {
-                garbled.extend((xxh3_64(&stored.2) != stored.0).then_some(original));
+                garbled.extend((of_bytes(&stored.2) != stored.0).then_some(original));
                 made = Some(stored);
             }
             if made.is_none()

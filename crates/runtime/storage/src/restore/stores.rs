@@ -8,7 +8,7 @@ use restore::Salvage;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{COPY_PAUSES_MS, new_upload};
-use crate::archive::fence::PARTS_SUFFIX;
+use crate::archive::{checksums, fence::PARTS_SUFFIX};
 
 /// Those of one shard.
 pub struct Stores<'a> {
@@ -59,7 +59,7 @@ impl Stores<'_> {
                 0,
             );
             let checksum = manifest.checksum_of(object).expect("it is listed");
-            let found = match self.own.checksum(&path, |piece| read += piece) {
+            let found = match checksums::of_object(self.own, &path, |piece| read += piece) {
                 Err(Error::Missing(_)) => None,
                 found => Some(found?),
             };
@@ -106,7 +106,7 @@ fn read_from(store: &Store, path: &str, checksum: u64) -> Result<Option<Vec<u8>>
     for pause_ms in COPY_PAUSES_MS {
         host::thread::sleep(Duration::from_millis(pause_ms));
         match store.read_whole(path) {
-            Ok(bytes) if xxh3_64(&bytes) == checksum => return Ok(Some(bytes)),
+            Ok(bytes) if checksums::of_bytes(&bytes) == checksum => return Ok(Some(bytes)),
             // It was not garbled on its way.
             Ok(bytes) if last == Some(xxh3_64(&bytes)) => break,
             Ok(bytes) => last = Some(xxh3_64(&bytes)),

@@ -21,7 +21,6 @@ use restore::{Outline, Place, Refill, Unlisted};
 use segments::{FIRST_KEY, Part, Source};
 use server::Backup;
 use wire::ShardId;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{StoppedDisk, Stores};
 use crate::archive::vouchers;
@@ -76,7 +75,7 @@ fn read(
     let Some((_, lacks, bytes)) = vouched.filter(|it| is_believed(&it.0)) else {
         return Ok(None);
     };
-    let checksum = xxh3_64(&bytes);
+    let checksum = crate::archive::checksums::of_bytes(&bytes);
     let reports = with_those_in(
         Box::new(Bytes::from(bytes)),
         base.shard,
