@@ -38,7 +38,7 @@ pub use parity::{derive, derive_part};
 pub use piece::CheckedPiece;
 pub use remnants::from_remnants;
 pub use segment::{
-    HEADER_BYTES, MAX_EMPTY_PART_BYTES, Part, ROW_GROUP_ROWS, Sink, Splice, Statistics,
+    HEADER_BYTES, MAX_EMPTY_PART_BYTES, Met, Part, ROW_GROUP_ROWS, Sink, Splice, Statistics,
     Whereabouts, Writer, spliced_in,
 };
 pub use source::{ReadAhead, ReadAt, Source};

@@ -325,6 +325,25 @@ impl Page {
     }
 }
 
+/// Of each of a page's rows, from its columns of numbers alone.
+pub fn keys_and_positions(
+    numbers: [Bytes; PAYLOAD_COLUMN],
+    rows: usize,
+    codec: Codec,
+) -> Result<Vec<(Key, u64)>> {
+    let [sessions, seqs, dates, offsets] = std::array::from_fn(|column| {
+        host::thread::catch_panic(|| {
+            decode::<Int64Type>(column, numbers[column].clone(), rows, codec)
+        })
+        .unwrap_or_else(|| Err(ParquetError::General("a page makes no sense".into())))
+    });
+    let keys = sessions?.into_iter().zip(seqs?);
+    let keys = keys.map(|(session, seq)| (SessionId(session.cast_unsigned()), seq.cast_unsigned()));
+    let positions = dates?.into_iter().zip(offsets?);
+    let positions = positions.map(|(date, offset)| date.wrapping_sub(offset).cast_unsigned());
+    Ok(keys.zip(positions).collect())
+}
+
 fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) -> Result<Vec<T::T>> {
     values_in::<T>(
         SCHEMA_WITH_MAKINGS.column(column),

@@ -381,7 +381,7 @@ impl<'a> Part<'a> {
         send(&self.last_extents()?)
     }
 
-    fn read_page(
+    pub(super) fn read_page(
         &self,
         ToRead {
             page: entry,
@@ -437,37 +437,61 @@ impl<'a> Part<'a> {
     fn pages_to_read(&self, index: Extent, from: Key) -> Result<Vec<ToRead>, Error> {
         let (pages, rest, shift) = self.read_page_index(index)?;
         let (first, mut to_read) = (position(&pages, from, |it| it.first), Vec::new());
-        let damaged = |why| Error::damaged(self.id(), why);
-        let excerpts: Vec<&[u8]> = match self.reads_excerpts && !rest.is_empty() {
-            true => postcard::from_bytes(&rest).map_err(damaged)?,
-            false => Vec::new(),
-        };
+        let excerpts = self.excerpts_in(if self.reads_excerpts { &rest } else { &[] })?;
         let mut excerpts = excerpts.into_iter().skip(first).take(2);
-        for mut page in pages.into_iter().skip(first) {
-            let Some(encoded) = excerpts.next() else {
-                to_read.push(ToRead {
-                    page,
-                    excerpt: None,
-                });
-                continue;
-            };
-            let Excerpts { lengths, entries } = postcard::from_bytes(encoded).map_err(damaged)?;
-            page.columns[PAYLOAD_COLUMN] = lengths.shifted(shift);
-            let mut held = 0..0;
-            for ExcerptEntry {
-                first,
-                rows,
-                payloads,
-            } in entries
-            {
-                held = held.end..held.end + usize::from(rows);
-                to_read.push(ToRead {
-                    page: PageEntry { first, ..page },
-                    excerpt: Some((held.clone(), payloads.shifted(shift))),
-                });
+        for page in pages.into_iter().skip(first) {
+            match excerpts.next() {
+                Some(encoded) => to_read.extend(self.excerpts_of(page, encoded, shift)?),
+                None => to_read.push(ToRead::whole(page)),
             }
         }
         Ok(to_read)
+    }
+
+    /// Each of a row group's pages, with its excerpts if it has any.
+    pub(super) fn pages_with_excerpts(
+        &self,
+        index: Extent,
+    ) -> Result<Vec<(PageEntry, Vec<ToRead>)>, Error> {
+        let (pages, rest, shift) = self.read_page_index(index)?;
+        let mut excerpts = self.excerpts_in(&rest)?.into_iter();
+        let with_excerpts = |page| {
+            let its = excerpts.next().map(|it| self.excerpts_of(page, it, shift));
+            Ok((page, its.transpose()?.unwrap_or_default()))
+        };
+        pages.into_iter().map(with_excerpts).collect()
+    }
+
+    /// Each page's, as yet unparsed.
+    fn excerpts_in<'b>(&self, rest: &'b [u8]) -> Result<Vec<&'b [u8]>, Error> {
+        match rest {
+            [] => Ok(Vec::new()),
+            _ => postcard::from_bytes(rest).map_err(|why| Error::damaged(self.id(), why)),
+        }
+    }
+
+    fn excerpts_of(
+        &self,
+        mut page: PageEntry,
+        encoded: &[u8],
+        shift: u64,
+    ) -> Result<Vec<ToRead>, Error> {
+        let Excerpts { lengths, entries } =
+            postcard::from_bytes(encoded).map_err(|why| Error::damaged(self.id(), why))?;
+        page.columns[PAYLOAD_COLUMN] = lengths.shifted(shift);
+        let mut held = 0..0;
+        let to_read = |ExcerptEntry {
+                           first,
+                           rows,
+                           payloads,
+                       }| {
+            held = held.end..held.end + usize::from(rows);
+            ToRead {
+                page: PageEntry { first, ..page },
+                excerpt: Some((held.clone(), payloads.shifted(shift))),
+            }
+        };
+        Ok(entries.into_iter().map(to_read).collect())
     }
 
     fn read_index<T: DeserializeOwned>(&self, extent: Extent) -> Result<Vec<T>, Error> {
@@ -522,10 +546,19 @@ pub struct Pages<'a> {
     pages: vec::IntoIter<ToRead>,
 }
 
-struct ToRead {
-    page: PageEntry,
+pub(super) struct ToRead {
+    pub page: PageEntry,
     /// Its rows and its payloads. The page's last column is then only the lengths.
-    excerpt: Option<(Range<usize>, Extent)>,
+    pub excerpt: Option<(Range<usize>, Extent)>,
+}
+
+impl ToRead {
+    pub fn whole(page: PageEntry) -> Self {
+        Self {
+            page,
+            excerpt: None,
+        }
+    }
 }
 
 impl Pages<'_> {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use directory::{Manifest, Object, Piece, PieceId, Segment, Segments};
 use host::{sync::Mutex, time::Instant};
 use keys::{GroupTime, WallTime};
-use segments::{Error, Key, Part, Whereabouts, interleave};
+use segments::{Error, Key, Met, Part, Whereabouts, interleave};
 use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
 use wire::{SessionId, ShardId};
 
@@ -514,6 +514,24 @@ impl<'a> Reader<'a> {
         } = gathered;
         let stopped_after = loop {
             let from = scan.first_key_after(scanned_last.or(scan.after));
+            if let ([part], None, Some(_)) = (&parts[..], &scan.only, self.segments[0].archived) {
+                let positions_ms = scan.positions.start.0..scan.positions.end.0;
+                let visited = part.scan_span(from, &positions_ms, |met| {
+                    let (last, count) = match met {
+                        Met::Wanted(report) => {
+                            Batch::put(&as_logged(report), batch);
+                            ((report.session, report.seq), 1)
+                        }
+                        Met::Passed(last, count) => (last, count),
+                    };
+                    (*scanned, *scanned_last) = (*scanned + count, Some(last));
+                    match batch.len() >= scan.max_bytes || *scanned >= max_scanned {
+                        true => ControlFlow::Break(last),
+                        false => ControlFlow::Continue(()),
+                    }
+                });
+                break (visited?.break_value()).or(Scan::end_of(self.piece, self.shard));
+            }
             let (mut wanted, mut passed) = (scan.only.as_deref(), 0);
             let visited = interleave(&parts, from, |report| {
                 let (report, mut is_wanted) = (as_logged(report), true);

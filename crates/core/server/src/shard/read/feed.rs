@@ -196,14 +196,18 @@ impl Feed<'_> {
         };
 
         let Some(PartlyRead { until, .. }) = cursor.partly_read else {
-            // A narrower window would have to pass over the whole of the segment too.
             let segment = state
                 .manifest
                 .segment_of(first_flush)
                 .filter(|_| first_flush < written);
+            // Only from the archive does a narrower window cost less.
+            let unwanted_from = (until.filter(|_| segment.is_some_and(|it| it.archived.is_some())))
+                .map(|until| state.calendar.dated_within(WallTime(0)..until).end)
+                .filter(|it| *it > cursor.from);
+            let narrowed = |end: GroupTime| unwanted_from.map_or(end, |it| it.min(end));
             return Ok(
                 match segment.map(|segment| segment.id.flushes().end.min(written)) {
-                    Some(end_flush) => on_disk(timeline.end_of(end_flush - 1), end_flush),
+                    Some(end_flush) => on_disk(narrowed(timeline.end_of(end_flush - 1)), end_flush),
                     None => Next::Page(self.whole_milliseconds(cursor, max_bytes)),
                 },
             );
