@@ -544,6 +544,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="WrenfieldErasureLate", log="1"}', value: 1 }
 
+  - name: an archive whose purge would take nine days, but not one of eight
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shard_purge_seconds{instance="a", log="0"}', values: 691200x40 }
+      - { series: 'wrenfield_shard_purge_seconds{instance="a", log="1"}', values: 691200x10 777600x30 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldPurgesTooLong", log="1"}', value: 1 }
+
   - name: a server that keeps falling slow, but not one that did so once
     interval: 1m
     input_series:

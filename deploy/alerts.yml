@@ -284,6 +284,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.log }} has a week at most to destroy reports that were erased. `wrenfield status` says what it is waiting for."
 
+      - alert: WrenfieldPurgesTooLong
+        expr: max by (log) (wrenfield_shard_purge_seconds) > 13 * 86400 * 2 / 3
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive of shard {{ $labels.log }} is two thirds of the way to a size at which erasures miss their 30 days. `wrenfield status` gives that size."
+
       - alert: WrenfieldUnreadableFrames
         expr: rate(wrenfield_dropped_total{reason="bad_frame"}[5m]) > 0
         for: 10m

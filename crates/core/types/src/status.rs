@@ -340,6 +340,9 @@ pub struct ErasureStatus {
     pub servers: Vec<ServerId>,
     /// The store may still have objects that a purge has replaced, or a backup from before an erasure.
     pub archive: bool,
+    /// How long a purge of its archive takes.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub pace: directory::PurgePace,
 }
 
 /// One whose reports are hidden, but may not be gone.

@@ -26,6 +26,9 @@ pub struct Erasures {
     rewritten: u32,
     /// For this many, a leader has also seen that the replaced files have left every holder and the archive.
     finished: u32,
+    /// See [`PurgePace`](super::PurgePace).
+    #[serde(with = "crate::since_v4_1")]
+    pub(super) bytes_per_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,7 +173,7 @@ impl From<List> for Vec<Erasure> {
 impl Erasures {
     /// What the law usually allows.
     pub const DEADLINE: Duration = DAY.saturating_mul(30);
-    /// How long an erasure waits for others to share its purge. The rest of the deadline is for the work.
+    /// How long an erasure waits for others to share its purge, unless the archive is [large](super::PurgePace::wait).
     pub const PURGE_AFTER: Duration = DAY.saturating_mul(14);
 
     /// Oldest first.

@@ -129,6 +129,8 @@ pub enum ManifestChange {
     LoseReports(SegmentId, Lack),
     /// Entries that an unsafe recovery lost had archived this segment. It replaces those within it, even if they were given up.
     Adopt(Segment),
+    /// A purge has been timed at this many bytes of the archive a second.
+    PurgePace(#[serde(serialize_with = "crate::since_v4::variant")] u64),
 }
 
 impl ManifestChange {
@@ -148,6 +150,7 @@ impl ManifestChange {
             | Self::Store(_)
             | Self::BadObject(..)
             | Self::LoseReports(..)
+            | Self::PurgePace(_)
             | Self::ErasuresFinished(_) => 0..0,
         }
     }
@@ -447,6 +450,7 @@ impl Manifest {
                 self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
             }
             ManifestChange::Adopt(_) => {}
+            ManifestChange::PurgePace(bytes_per_s) => self.erasures.bytes_per_s = bytes_per_s,
         }
         self.note_purged();
     }

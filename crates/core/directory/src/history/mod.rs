@@ -10,6 +10,7 @@ mod lacks;
 mod manifest;
 mod objects;
 mod pieces;
+mod purge_pace;
 
 pub use cuts::Cut;
 pub use erasures::{Asked, Erasure, ErasureScope, Erasures, Stretch};
@@ -20,3 +21,4 @@ pub use pieces::{
     Description, Holders, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy,
     RedundancySetting, SegmentId,
 };
+pub use purge_pace::PurgePace;

@@ -356,8 +356,8 @@ impl Store {
         Upload::new(self, name.into())
     }
 
-    /// Whether [`Upload::copy`] gives tags.
-    pub fn tags_copies(&self) -> Result<bool, Error> {
+    /// Otherwise it is a folder.
+    pub fn is_a_bucket(&self) -> Result<bool, Error> {
         Ok(self.folder()?.is_none())
     }
 

@@ -479,19 +479,20 @@ impl<'a> Part<'a> {
         let Excerpts { lengths, entries } =
             postcard::from_bytes(encoded).map_err(|why| Error::damaged(self.id(), why))?;
         page.columns[PAYLOAD_COLUMN] = lengths.shifted(shift);
-        let mut held = 0..0;
-        let to_read = |ExcerptEntry {
-                           first,
-                           rows,
-                           payloads,
-                       }| {
+        let (mut held, mut to_read) = (0..0, Vec::new());
+        for ExcerptEntry {
+            first,
+            rows,
+            payloads,
+        } in entries
+        {
             held = held.end..held.end + usize::from(rows);
-            ToRead {
+            to_read.push(ToRead {
                 page: PageEntry { first, ..page },
                 excerpt: Some((held.clone(), payloads.shifted(shift))),
-            }
-        };
-        Ok(entries.into_iter().map(to_read).collect())
+            });
+        }
+        Ok(to_read)
     }
 
     fn read_index<T: DeserializeOwned>(&self, extent: Extent) -> Result<Vec<T>, Error> {

@@ -53,6 +53,8 @@ use crate::{Threads, lock, pacing::Throttle, pieces::cache::Cache, shared::Share
 
 /// For uploads and read-backs together. It is a hundred times what a server of the full fleet needs.
 const TRANSFER_BYTES_PER_S: u64 = 64 << 20;
+/// Splices may take this much of that, so that new history goes on being archived through a purge of many days.
+const SPLICE_BYTES_PER_S: u64 = 48 << 20;
 /// So that `status` knows of a store's trouble, or of bad credentials, before a reader does.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
 const CHECK_INTERVAL_WHILE_FAILING: Duration = Duration::from_secs(1);
@@ -66,6 +68,7 @@ pub struct ArchiveClient {
     pub opener: Mutex<Option<Opener>>,
     connection: Mutex<Option<Arc<Connection>>>,
     throttle: Throttle,
+    splice_throttle: Throttle,
     transfers: Mutex<transfer::Recent>,
     comparisons: Mutex<probe::Comparisons>,
     /// The paths of the objects whose earlier versions are all that each shard's last sweep had left to purge.
@@ -115,6 +118,7 @@ impl Default for ArchiveClient {
             opener: Mutex::default(),
             connection: Mutex::default(),
             throttle: Throttle::new(TRANSFER_BYTES_PER_S),
+            splice_throttle: Throttle::new(SPLICE_BYTES_PER_S),
             transfers: Mutex::default(),
             comparisons: Mutex::default(),
             awaited_versions: Mutex::default(),

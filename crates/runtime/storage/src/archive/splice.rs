@@ -37,7 +37,8 @@ pub(super) fn purge(
     if !may_splice || transfer.abandoned.is_some() || !id.segment.is_purge_of(object.id.segment) {
         return Ok(None);
     }
-    let (Some(manifest), min_bytes) = (shared.manifest(shard), min_bytes(shared)) else {
+    let (Some(manifest), min_bytes) = (shared.manifest(shard), min_bytes(shared, connection)?)
+    else {
         return Ok(None);
     };
     let original = listed(connection, (shard, &manifest), object.id);
@@ -46,7 +47,7 @@ pub(super) fn purge(
         return Ok(None);
     };
     let mut pace = |bytes| {
-        shared.archive.throttle.spend(bytes);
+        spend(shared, bytes);
         (!shared.is_stopped())
             .then_some(())
             .ok_or(segments::Error::Stopped)
@@ -104,18 +105,19 @@ pub(super) fn read_back(
         &connection.store,
         transfer.object.path(connection.group, transfer.shard),
     );
-    let pace = |bytes| shared.archive.throttle.spend(bytes);
     if let Some(header) = checksums::spliced_header(store, &path)? {
         let equal = compare_in_the_store(shared, connection, transfer, &header);
         let equal = equal.unwrap_or_else(|error| {
             tracing::debug!("{path} cannot be compared with its original, and so is read: {error}");
             Vec::new()
         });
-        if let Some(fingerprint) = checksums::verify(store, &path, &header, &equal, pace)? {
+        if let Some(fingerprint) =
+            checksums::verify(store, &path, &header, &equal, |it| spend(shared, it))?
+        {
             return Ok(fingerprint);
         }
     }
-    store.checksum(&path, pace)
+    store.checksum(&path, |bytes| shared.archive.throttle.spend(bytes))
 }
 
 /// The ranges of a spliced object to which the store gives the same hashes as to those of the listed original.
@@ -126,7 +128,7 @@ fn compare_in_the_store(
     header: &[u8],
 ) -> Result<Vec<Range<u64>>, Failed> {
     let (Transfer { shard, object, .. }, mut equal) = (transfer, Vec::new());
-    if !connection.store.tags_copies()? {
+    if !connection.store.is_a_bucket()? {
         return Ok(equal);
     }
     let unavailable = || segments::Error::Unavailable(object.id);
@@ -160,7 +162,7 @@ fn compare_in_the_store(
     let control = scratch.copy(&spliced.path, 0..header.len() as u64)?;
     for [here, there] in shared_ranges {
         // A short one is cheaper to read.
-        if here.end - here.start < min_bytes(shared) / 4 {
+        if here.end - here.start < min_bytes(shared, connection)? / 4 {
             continue;
         }
         let tag = scratch.copy(&spliced.path, here.clone())?;
@@ -172,8 +174,18 @@ fn compare_in_the_store(
     Ok(equal)
 }
 
-fn min_bytes(shared: &Shared) -> u64 {
-    shared.data_dir.tuning().min_copy_bytes
+fn spend(shared: &Shared, bytes: u64) {
+    shared.archive.splice_throttle.spend(bytes);
+    shared.archive.throttle.spend(bytes);
+}
+
+/// A folder could copy any range, but a short one is not worth its sync.
+fn min_bytes(shared: &Shared, connection: &Connection) -> Result<u64, Error> {
+    let bytes = shared.data_dir.tuning().min_copy_bytes;
+    Ok(match connection.store.is_a_bucket()? {
+        true => bytes,
+        false => bytes / 5,
+    })
 }
 
 /// The object that the manifest lists for the same part of the same flushes.

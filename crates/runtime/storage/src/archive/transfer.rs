@@ -27,8 +27,8 @@ use super::{
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
-/// How many purges of one of a shard's parts this server may have under way.
-const PURGE_LANES: u64 = 8;
+/// How many purges of one of a shard's parts this server may have under way. Two that draw the same lane take turns.
+const PURGE_LANES: u64 = 64;
 
 /// The last transfer of each part of each shard. Its leader repeats the request until it hears the outcome.
 pub type Recent = BTreeMap<Work, (u64, Transferred)>;

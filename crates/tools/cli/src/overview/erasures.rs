@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use api::{Client, ErasureStatus, GroupStatus};
-use directory::{Erasures, Leftover};
+use directory::{Erasures, Leftover, PurgePace};
 
 use super::{Log, Overview};
 use crate::{group::Group, text};
@@ -51,11 +51,13 @@ impl Overview {
                 text::list(self.unpurged.iter().map(|it| it.describe(self.servers.iter().map(|it| it.id))))
             )
         });
+        let paces = (self.shards.iter()).map(|it| (it.id, it.history.erasures.pace));
         shards
             .into_iter()
             .map(about)
             .chain(more)
             .chain(elsewhere)
+            .chain(about_the_pace(paces))
             .collect()
     }
 }
@@ -66,6 +68,37 @@ pub(super) fn unpurged(group: &mut Group, status: &GroupStatus) -> Vec<Leftover>
     let has_purged = logs.any(|it| it.history.erasures_finished > 0);
     let directory = has_purged.then(|| group.ask(Client::directory).ok());
     (directory.flatten()).map_or_else(Vec::new, |it| Vec::from_iter(it.leftovers))
+}
+
+/// Of the shard that is nearest to the size at which its erasures would be late.
+fn about_the_pace(paces: impl Iterator<Item = (directory::LogId, PurgePace)>) -> Option<String> {
+    let near = Vec::from_iter(paces.filter(|(_, it)| it.is_near_the_limit()));
+    let (id, pace) = near.iter().max_by_key(|(_, it)| it.duration())?;
+    let source = match pace.bytes_per_s {
+        0 => {
+            "None of its purges has been timed, so that is a guess until you next use `erase --now`."
+        }
+        _ => "Shorten the retention, or use a bucket that copies ranges faster.",
+    };
+    let others = match near.len() - 1 {
+        0 => String::new(),
+        more => format!(
+            " It is much the same in {}.",
+            text::count(more, "more shard")
+        ),
+    };
+    Some(format!(
+        "Erasures in {id} {} their 30 days once its archive is over {}, and it has {}. A purge would take {}, at {}/s. {source}{others}",
+        if pace.duration() > PurgePace::LIMIT {
+            "MISS"
+        } else {
+            "will miss"
+        },
+        text::bytes(pace.max_bytes()),
+        text::bytes(pace.archived_bytes),
+        text::span(pace.duration()),
+        text::bytes(pace.bytes_per_s_or_assumed()),
+    ))
 }
 
 fn age_of(erasures: &ErasureStatus) -> Duration {
@@ -98,7 +131,7 @@ fn about(shard: &Log) -> String {
     let progress = match awaited[..] {
         _ if !oldest.is_due => format!(
             "The purge begins in {}, or on `wrenfield erase {} --now`.",
-            text::span(Erasures::PURGE_AFTER.saturating_sub(age)),
+            text::span(erasures.pace.wait().saturating_sub(age)),
             text::vehicle(oldest.session, &oldest.name)
         ),
         [] => "The purge is under way.".into(),
@@ -113,4 +146,25 @@ fn about(shard: &Log) -> String {
         "{overdue}Erased up to {} ago, and not yet gone from {id}: session {sessions}. {progress}",
         text::span(age)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_is_named_well_before_its_archive_is_too_large_to_purge_in_time() {
+        let said = |tebibytes: u64| {
+            let pace = PurgePace {
+                archived_bytes: tebibytes << 40,
+                bytes_per_s: 100 << 20,
+            };
+            about_the_pace([(directory::LogId::Shard(wire::ShardId(3)), pace)].into_iter())
+        };
+
+        assert_eq!(said(70), None);
+        let warning = said(75).unwrap();
+        assert!(warning.contains("will miss their 30 days once its archive is over 107.1 TiB"));
+        assert!(said(110).unwrap().contains("MISS"));
+    }
 }

@@ -41,6 +41,10 @@ const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
 const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
 /// A small segment's purge is mostly waiting for the store's answers, so several go at once.
 const PURGES_AT_ONCE: usize = 4;
+/// So is a splice, for the store's copies. Each may fall back on a temporary file, so this is only for an archive that
+/// is large enough to need it.
+const PURGES_AT_ONCE_IF_LARGE: usize = 16;
+const LARGE_ARCHIVE_BYTES: u64 = 1 << 40;
 /// Those that are stuck do not count against that, so that a bad object holds up no other. If this many are, the
 /// fault is the store's.
 const MAX_PURGES: usize = 64;
@@ -199,8 +203,12 @@ impl Archiver {
                 .damaged(manifest)
                 .any(|it| it.id.segment == id)
         };
+        let at_once = || match manifest.archived_bytes() < LARGE_ARCHIVE_BYTES {
+            true => PURGES_AT_ONCE,
+            false => PURGES_AT_ONCE_IF_LARGE,
+        };
         while self.purges.len() < MAX_PURGES
-            && self.purges.iter().filter(|(it, _)| !it.is_stuck()).count() < PURGES_AT_ONCE
+            && self.purges.iter().filter(|(it, _)| !it.is_stuck()).count() < at_once()
         {
             let is_waiting = |it: &Segment| {
                 it.archived.is_some()

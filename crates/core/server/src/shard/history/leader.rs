@@ -20,6 +20,7 @@ pub(super) struct HistoryLeader {
     pub purge_asked_at: Option<u32>,
     /// How many flushes the shard had when a purge last needed one more.
     pub checkpoint_asked_at: Option<u64>,
+    pub stopwatch: super::purge::Stopwatch,
 }
 
 impl HistoryLeader {
@@ -33,6 +34,7 @@ impl HistoryLeader {
             left_behind: LeftBehind::default(),
             purge_asked_at: None,
             checkpoint_asked_at: None,
+            stopwatch: Default::default(),
         }
     }
 

@@ -231,7 +231,11 @@ impl Upload {
                     object,
                     epoch: self.epoch,
                     step,
-                    abandoned: upload.abandoned.get(&server).copied(),
+                    // A purge's may be a bad splice, which no server should try again.
+                    abandoned: (upload.abandoned.get(&server).copied()).or_else(|| {
+                        let is_a_purge = matches!(step, TransferStep::Purge { .. });
+                        upload.abandoned.values().copied().find(|_| is_a_purge)
+                    }),
                 };
                 out.messages.push(Message::Transfer(server, transfer));
                 upload.send_at = view.now + RESEND_INTERVAL;

@@ -79,6 +79,15 @@ impl Page {
             },
         );
         of_each(
+            "shard_purge_seconds",
+            "How long a purge of its archive would take. Beyond 13 days, erasures are late. Only from a leader.",
+            |it| {
+                it.stage
+                    .filter(|_| it.is_leading())
+                    .map(|_| it.history.erasures.pace.duration().as_secs())
+            },
+        );
+        of_each(
             "shard_alarms",
             "Vehicles that say that acknowledged reports are lost, until an operator clears that.",
             |it| it.epoch.map(|_| it.alarms.vehicles),
