@@ -4,6 +4,8 @@ BROKEN if the servers fetch over a fifth of the segment for either, or give othe
 import os
 import time
 
+from pyarrow import parquet
+
 from group import need, verdict
 from readers_rig import Gateway
 from stores_rig import Fleet
@@ -18,6 +20,15 @@ def date_between_reports() -> int:
     date = int(time.time() * 1000)
     time.sleep(1)
     return date
+
+
+def exported(*options: object) -> dict[str, list[bytes]]:
+    """Only `export` has `--until`."""
+    group.must("export", path := f"{group.root}/span.parquet", *options)
+    found: dict[str, list[bytes]] = {}
+    for row in parquet.read_table(path).to_pylist():
+        found.setdefault(row["session"], []).append(row["payload"])
+    return found
 
 
 group = Fleet().found()
@@ -40,7 +51,8 @@ for options, seqs in [
     ((), slice(0, 200)),
 ]:
     before = counted(group, "read_bytes_total"), counted(group, "requests_total")
-    is_right = feed(group, *options) == {gateway.sessions[it]: its[seqs] for it, its in gateway.saved.items()}
+    given = exported(*options) if "--until" in options else feed(group, *options)
+    is_right = given == {gateway.sessions[it]: its[seqs] for it, its in gateway.saved.items()}
     read, requests = counted(group, "read_bytes_total") - before[0], counted(group, "requests_total") - before[1]
     is_broken |= not is_right or bool(options) and read > archived / 5
     said.append(f"reports {seqs.start} to {seqs.stop}: {read / 1e6:.1f} MB in {requests:.0f} requests" + ", WRONG" * (not is_right))

@@ -15,6 +15,8 @@ import time
 import urllib.parse
 from pathlib import Path
 
+from pyarrow import BufferReader, parquet
+
 from copying_bucket import CopyingBucket
 from erasure_rig import count_in, query
 from group import need, verdict, wait_for
@@ -88,6 +90,12 @@ for purge in range(2):
 need(not bucket or STORE == "cannot-copy" or bucket.copied_bytes or faults, "no range was copied")
 
 wanted = {gateway.sessions[name]: reports for name, reports in gateway.saved.items()}
+if not IS_FLAWED:
+    plain: dict[str, list[bytes]] = {}
+    for body in filter(lambda it: it.startswith(b"PAR1"), stored):
+        for row in parquet.read_table(BufferReader(body), columns=["session", "payload"]).to_pylist():
+            plain.setdefault(f"{row['session']:016x}", []).append(row["payload"])
+    faults += ["a Parquet reader finds other reports"] * (plain != wanted)
 faults += ["the feed is wrong"] * (feed(group) != wanted)
 some = list(gateway.saved)[:: VEHICLES // 10]
 faults += [f"{it} is wrong" for it in some if query(group, it) != gateway.saved[it]]

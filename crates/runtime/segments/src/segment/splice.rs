@@ -96,6 +96,8 @@ impl Part<'_> {
         if runs.is_empty() {
             return Ok(None);
         }
+        // Neighbours stay together, so that the store can compare them in one go.
+        moved.sort_by_key(|it| it.entry.start);
         let mut head = vec![0; HEADER_BYTES];
         for row_group in &new {
             head.extend(rewritten.read_row_group(&row_group.entry)?);

@@ -8,7 +8,7 @@ use archive::{Error, Store};
 use bytes::Bytes;
 use directory::{Description, Object, PieceId};
 use host::sync::Mutex;
-use segments::{HEADER_BYTES, Part, ReadAhead, ReadAt, Source, spliced_in};
+use segments::{HEADER_BYTES, Part, ReadAt, Source, spliced_in};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::lock;
@@ -82,10 +82,6 @@ pub(super) fn verify(
         bytes: bytes.ok_or_else(|| Error::Missing(path.into()))?,
         failure,
     });
-    let source = match passed {
-        [] => ReadAhead::in_bulk(source),
-        _ => source,
-    };
     let verified = Part::open(source, shard, id).and_then(|part| {
         part.verify_all_but(passed, &mut |bytes| {
             pace(bytes);
