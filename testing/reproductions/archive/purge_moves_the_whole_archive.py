@@ -26,7 +26,7 @@ from traffic import archive_and_rest, counted, feed, save
 
 STORE = sys.argv[1]
 IS_FLAWED = STORE not in ("folder", "bucket") and not STORE.startswith("s3:")
-VEHICLES, EACH, SIZE, ERASED = map(int, sys.argv[2:] or [1200, 80 if IS_FLAWED else 400, 300, 2])
+VEHICLES, EACH, SIZE, ERASED = map(int, sys.argv[2:] or [1200, 160 if IS_FLAWED else 400, 300, 2])
 
 
 def get(endpoint: str, path: str) -> bytes:

@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{Error, Key, Report};
 
-/// Two ranges that are this close are fetched as one. So a full part takes under 10,000 requests, whatever the span.
-const MAX_GAP_BYTES: u64 = 32 << 10;
+/// Two ranges that are this close are fetched as one. It is about an excerpt, and about what a request costs.
+const MAX_GAP_BYTES: u64 = 8 << 10;
 /// A reader that must wait for a row group asks for what the next ones lack too, until it has reached one of these.
 const REQUESTS_AHEAD: usize = 48;
 const BYTES_AHEAD: u64 = 4 << 20;
