@@ -53,7 +53,13 @@ for options, seqs in [
     before = counted(group, "read_bytes_total"), counted(group, "requests_total")
     given = exported(*options) if "--until" in options else feed(group, *options)
     is_right = given == {gateway.sessions[it]: its[seqs] for it, its in gateway.saved.items()}
-    read, requests = counted(group, "read_bytes_total") - before[0], counted(group, "requests_total") - before[1]
+    read, requests = (
+        counted(group, "read_bytes_total") - before[0],
+        counted(group, "requests_total") - before[1],
+    )
     is_broken |= not is_right or bool(options) and read > archived / 5
-    said.append(f"reports {seqs.start} to {seqs.stop}: {read / 1e6:.1f} MB in {requests:.0f} requests" + ", WRONG" * (not is_right))
+    said.append(
+        f"reports {seqs.start} to {seqs.stop}: {read / 1e6:.1f} MB in {requests:.0f} requests"
+        + ", WRONG" * (not is_right)
+    )
 verdict(is_broken, f"of {archived / 1e6:.0f} MB, " + "; ".join(said))

@@ -31,7 +31,14 @@ VEHICLES, EACH, SIZE, ERASED = map(int, sys.argv[2:] or [1200, 160 if IS_FLAWED 
 
 def get(endpoint: str, path: str) -> bytes:
     key = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
-    signed = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", key, "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    signed = [
+        "--aws-sigv4",
+        "aws:amz:us-east-1:s3",
+        "--user",
+        key,
+        "-H",
+        "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+    ]
     return sp.run(["curl", "-sf", *signed, f"{endpoint}/{path}"], capture_output=True, check=True).stdout
 
 
@@ -107,5 +114,9 @@ if not IS_FLAWED:
     group.await_health()
     group.kill(*group.servers)
     restored = Restored(group, url, options=("--yes", "--unprotected")).found()
-    faults += [f"{it} is wrong once restored" for it in some if query(restored, gateway.sessions[it]) != gateway.saved[it]]
+    faults += [
+        f"{it} is wrong once restored"
+        for it in some
+        if query(restored, gateway.sessions[it]) != gateway.saved[it]
+    ]
 verdict(faults, "; ".join(faults) or "only what had to change was moved, and all else is intact")

@@ -35,7 +35,9 @@ class CopyingBucket(VersionedBucket):
                 return 501, b"<Error><Code>NotImplemented</Code></Error>", {}
             if (body := self.objects.get(source)) is None:
                 return 404, b"<Error><Code>NoSuchKey</Code></Error>", {}
-            part = bytearray(body if self.flaw == "overlooks-ranges" else body[int(span[1]) : int(span[2]) + 1])
+            part = bytearray(
+                body if self.flaw == "overlooks-ranges" else body[int(span[1]) : int(span[2]) + 1]
+            )
             tags = {"random-tags": os.urandom(16).hex(), "one-tag": "x"}
             tag = tags.get(self.flaw, hashlib.md5(part).hexdigest())
             if self.flaw in ("garbles", *tags) and len(part) >= MIN_PART_BYTES:

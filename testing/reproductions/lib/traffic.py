@@ -39,7 +39,10 @@ def archive_and_rest(group: Fleet, url: str) -> int:
     group.await_archived()
     group.must("archive", "set", url, "--after", "1day", "--unprotected", "--yes")
     reads = [-1.0]
-    wait_for("the servers to stop reading", lambda: reads.append(counted(group, "read_bytes_total")) or reads[-8:] == reads[-1:] * 8)
+    wait_for(
+        "the servers to stop reading",
+        lambda: reads.append(counted(group, "read_bytes_total")) or reads[-8:] == reads[-1:] * 8,
+    )
     return int(group.status()["archive"]["bytes"])
 
 
