@@ -357,15 +357,41 @@ impl Manifest {
 
     /// The segments that may hold reports of the erasures that are due.
     pub fn unpurged(&self) -> impl Iterator<Item = &Segment> {
+        self.unpurged_runs().flat_map(|(run, _)| run)
+    }
+
+    /// The same in runs, each with a count of erasures that are absent from them all.
+    fn unpurged_runs(&self) -> impl Iterator<Item = (impl Iterator<Item = &Segment>, u32)> {
         let Erasures { due, rewritten, .. } = self.erasures;
         let end = match rewritten < due {
             true => self.erasures.flushes_of(due),
             false => 0,
         };
-        let segments = self.overlapping(0..end).iter();
         // One that has been given up has nothing to write again, and there may be no store left to write it to.
         let is_gone = |it: &Segment| it.archived.is_some() && it.objects().next().is_none();
-        segments.filter(move |it| it.id.purged < due && !is_gone(it))
+        let is_unpurged =
+            move |it: &&Segment| it.id.first < end && it.id.purged < due && !is_gone(it);
+        let runs = self.runs_by_purged().filter(|(run, _)| !run.is_empty());
+        runs.take_while(move |(run, _)| run[0].id.first < end)
+            .filter(move |(_, purged)| *purged < due)
+            .map(move |(run, purged)| {
+                let absent = purged.max(self.erasures.before(run[0].id.first));
+                (run.iter().filter(is_unpurged), absent)
+            })
+    }
+
+    /// The first `eligible` one from which the fewest erasures are absent, and how many those are. A purge asks this for
+    /// each of up to a million segments, so it looks into no run that cannot have a better one.
+    fn least_purged(&self, eligible: impl Fn(&Segment) -> bool) -> Option<(&Segment, u32)> {
+        let mut least: Option<(&Segment, u32)> = None;
+        for (run, absent) in self.unpurged_runs() {
+            if least.is_none_or(|(_, it)| absent < it) {
+                let run = run.filter(|it| eligible(it));
+                let run = run.map(|it| (it, self.erasures.absent_from(it.id)));
+                least = least.into_iter().chain(run).min_by_key(|it| it.1);
+            }
+        }
+        least
     }
 
     /// Of those that are `eligible`, the one to write again first, and its next id. That is one which the oldest
@@ -374,8 +400,7 @@ impl Manifest {
         &self,
         eligible: impl Fn(&Segment) -> bool,
     ) -> Option<(&Segment, SegmentId)> {
-        let segments = self.unpurged().filter(|it| eligible(it));
-        let segment = segments.min_by_key(|it| self.erasures.absent_from(it.id))?;
+        let (segment, _) = self.least_purged(eligible)?;
         let purged = self.erasures.due;
         Some((
             segment,
@@ -396,8 +421,8 @@ impl Manifest {
         let erasures = &self.erasures;
         if erasures.rewritten < erasures.due {
             let flushed = erasures.before(self.flushes()).min(erasures.due);
-            let in_segments = self.unpurged().map(|it| erasures.absent_from(it.id));
-            self.erasures.rewritten = in_segments.fold(flushed, u32::min);
+            let in_segments = self.least_purged(|_| true);
+            self.erasures.rewritten = in_segments.map_or(flushed, |it| flushed.min(it.1));
         }
     }
 }
@@ -598,6 +623,34 @@ mod tests {
             purge_one(&mut manifest)
         });
         assert_eq!((order, manifest.erasures.rewritten()), ([0, 1, 2], 1));
+    }
+
+    #[test]
+    fn a_long_history_is_purged_in_order_of_need_without_a_look_at_every_segment() {
+        let mut manifest = Manifest::default();
+        for nth in 0..3000 {
+            let id = flush(&mut manifest);
+            archive(&mut manifest, id);
+            if nth % 700 == 699 {
+                erase(&mut manifest, nth);
+            }
+        }
+        manifest.expire(50);
+        for step in 0.. {
+            if step == 1000 || step == 1500 {
+                erase(&mut manifest, step);
+            }
+            let erasures = &manifest.erasures;
+            let all = manifest.segments().iter().map(|it| it.id);
+            let wanted = all.min_by_key(|it| erasures.absent_from(*it)).unwrap();
+            assert_eq!(erasures.rewritten(), erasures.absent_from(wanted));
+            let looks = std::cell::Cell::new(0);
+            let next = manifest.next_to_purge(|_| looks.replace(looks.get() + 1) < usize::MAX);
+            let Some((segment, id)) = next else { break };
+            assert!(segment.id == wanted && looks.get() < 1000, "{step}");
+            archive(&mut manifest, id);
+        }
+        assert_eq!(manifest.erasures.rewritten(), 6);
     }
 
     #[test]

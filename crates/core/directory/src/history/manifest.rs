@@ -72,6 +72,7 @@ pub struct Summary {
     archived_bytes: u64,
     has_losses: bool,
     has_small: bool,
+    least_purged: u32,
 }
 
 impl From<&[Segment]> for Summary {
@@ -84,6 +85,7 @@ impl From<&[Segment]> for Summary {
                 .sum(),
             has_losses: segments.iter().any(|it| !it.lost.is_empty()),
             has_small: segments.iter().any(Segment::is_small),
+            least_purged: segments.iter().map(|it| it.id.purged).min().unwrap_or(0),
         }
     }
 }
@@ -188,6 +190,11 @@ impl Manifest {
     pub fn small_segments(&self) -> impl Iterator<Item = &Segment> {
         let chunks = self.segments.summaries().filter(|(_, it)| it.has_small);
         chunks.flat_map(|(all, _)| all).filter(|it| it.is_small())
+    }
+
+    /// All segments in runs, each with the least [count of erasures](SegmentId::purged) that any has.
+    pub(super) fn runs_by_purged(&self) -> impl Iterator<Item = (&[Segment], u32)> {
+        (self.segments.summaries()).map(|(all, it)| (all, it.least_purged))
     }
 
     pub fn segments_with_losses(&self) -> impl Iterator<Item = &Segment> {

@@ -27,6 +27,7 @@ mod strays;
 mod sweep;
 mod traces;
 mod transfer;
+mod upload;
 pub mod vouchers;
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};

@@ -19,7 +19,7 @@ use super::{
     Connection, checksums, fence, indexes,
     names::draw_upload,
     object::{READ_BYTES, Remote},
-    transfer::{Content, Failed, upload},
+    upload::{Content, Failed, upload},
 };
 use crate::shared::Shared;
 
@@ -158,15 +158,20 @@ fn compare_in_the_store(
         scratch.with_copies(),
         cleared_by,
     )?;
-    // If tags say nothing of the bytes, this one is like the rest.
-    let control = scratch.copy(&spliced.path, 0..header.len() as u64)?;
+    let mut is_alike = |here, there| {
+        Ok::<_, Error>(scratch.copy(&spliced.path, here)? == scratch.copy(&original.path, there)?)
+    };
+    // The headers differ, so this shows whether tags say anything of the bytes.
+    let headers = 0..header.len() as u64;
+    if is_alike(headers.clone(), headers)? {
+        return Ok(equal);
+    }
     for [here, there] in shared_ranges {
         // A short one is cheaper to read.
         if here.end - here.start < min_bytes(shared, connection)? / 4 {
             continue;
         }
-        let tag = scratch.copy(&spliced.path, here.clone())?;
-        if tag == control || tag != scratch.copy(&original.path, there)? {
+        if !is_alike(here.clone(), there)? {
             break;
         }
         equal.push(here);

@@ -1,7 +1,7 @@
 //! Uploads a part, or a purged copy of an archived one, or reads back one that another server has uploaded.
 //!
 //! A request cannot be called back, so an upload whose server has died or given up may still arrive. A purge stops that
-//! with a [fence]. In a store that has no multipart uploads it cannot, so there the one request that makes an object
+//! with a [fence](super::fence). In a store that has no multipart uploads it cannot, so there the one request that makes an object
 //! appear follows a dated *receipt*, by which a sweep knows to expect it.
 
 use std::{
@@ -11,22 +11,18 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use directory::{Description, Lack, LogId, Object, PieceId, SegmentId};
-use segments::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
+use directory::{LogId, Object, PieceId, SegmentId};
+use segments::{CheckedPiece, Folder, ReadAhead, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
-use xxhash_rust::xxh3::Xxh3;
 
 use super::{
-    Connection, Work, connect, fence, indexes,
-    names::{draw_upload, since_1970},
-    object::READ_BYTES,
-    purge, spawn, splice,
-    vouchers::{self, Voucher},
+    Connection, Work, connect, indexes, purge, spawn, splice,
+    upload::{Failed, RECEIPT_SUFFIX, upload_whole},
+    vouchers,
 };
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
-pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 /// How many purges of one of a shard's parts this server may have under way. Two that draw the same lane take turns.
 const PURGE_LANES: u64 = 64;
 
@@ -221,117 +217,4 @@ fn find<'a>(
     sources
         .piece(&segment, id, segment.durable.map(|durable| durable.parts))
         .map(ReadAhead::in_bulk)
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Failed {
-    #[error(transparent)]
-    Here(#[from] segments::Error),
-    #[error(transparent)]
-    There(#[from] archive::Error),
-}
-
-/// What an upload is of.
-pub(super) struct Content {
-    pub id: PieceId,
-    pub description: Description,
-    /// Those of the object that it was made from.
-    pub lacks: Vec<Lack>,
-    pub has_copies: bool,
-}
-
-fn upload_whole(
-    shared: &Shared,
-    connection: &Connection,
-    piece: &CheckedPiece<'_>,
-    transfer: Transfer,
-    (id, lacks): (PieceId, Vec<Lack>),
-) -> Result<Transferred, Failed> {
-    let content = Content {
-        id,
-        description: piece.description(),
-        lacks,
-        has_copies: false,
-    };
-    upload(shared, connection, transfer, content, |upload| {
-        let (mut checksum, mut digest) = (Xxh3::new(), blake3::Hasher::new());
-        for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
-            if shared.is_stopped() {
-                return Err(segments::Error::Stopped.into());
-            }
-            let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
-            shared.archive.throttle.spend(bytes.len() as u64);
-            checksum.update(&bytes);
-            digest.update(&bytes);
-            upload.write(&bytes)?;
-            shared.copy_limits.count(bytes.len());
-        }
-        Ok((checksum.digest(), digest.finalize().into()))
-    })
-}
-
-/// Sends a part under a name that no other upload has. `fill` gives its bytes, and returns their
-/// [checksum and digest](super::checksums).
-pub(super) fn upload(
-    shared: &Shared,
-    connection: &Connection,
-    transfer: Transfer,
-    Content {
-        id,
-        description,
-        mut lacks,
-        has_copies,
-    }: Content,
-    fill: impl FnOnce(&mut archive::Upload<'_>) -> Result<(u64, [u8; 32]), Failed>,
-) -> Result<Transferred, Failed> {
-    let manifest = shared.manifest(transfer.shard);
-    let manifest = manifest.ok_or(segments::Error::Unavailable(id))?;
-    let lost = Vec::from_iter(lacks.iter().copied().filter(|it| !manifest.has_erased(it)));
-    let known = manifest.lacks_of(id);
-    lacks.retain(|it| !known.contains(it));
-    lacks.extend(known);
-    let store = &connection.store;
-    let object = Object {
-        id,
-        fingerprint: description.fingerprint,
-        upload: draw_upload(transfer.id),
-    };
-    let path = object.path(connection.group, transfer.shard);
-    // So that no part is sent into an outage.
-    connection.call(|_| Ok(()))?;
-    let cleared_by = || (shared.manifest(transfer.shard)).filter(|it| !it.has_purged(object));
-    let sender = (transfer.shard, transfer.epoch);
-    let upload = match has_copies {
-        true => store.upload(&path).with_copies(),
-        false => store.upload(&path),
-    };
-    let mut upload = fence::begin(shared, connection, sender, upload, cleared_by)?;
-    let (checksum, digest) = fill(&mut upload)?;
-    Voucher {
-        shard: transfer.shard,
-        id,
-        digest,
-        lacks,
-    }
-    .write(shared, connection, object)?;
-    let receipt = (!upload.can_be_aborted())
-        .then(|| format!("{path}.{:016x}{RECEIPT_SUFFIX}", since_1970().as_secs()));
-    if let Some(receipt) = &receipt {
-        store.put(receipt, &[])?;
-        // A purge may have overtaken a slow upload, and swept the store before that receipt was there.
-        if cleared_by().is_none() {
-            let _ = store.delete(receipt);
-            return Err(segments::Error::Unavailable(id).into());
-        }
-    }
-    // It may have arrived even so, and the leader will never hear its name.
-    upload.finish().inspect_err(|_| drop(store.delete(&path)))?;
-    // If this fails, a sweep does it.
-    let _ = receipt.map(|it| store.delete(&it));
-    Ok(Transferred::Uploaded {
-        object,
-        description,
-        checksum,
-        lost,
-    })
 }

@@ -20,7 +20,7 @@ pub(super) struct HistoryLeader {
     pub purge_asked_at: Option<u32>,
     /// How many flushes the shard had when a purge last needed one more.
     pub checkpoint_asked_at: Option<u64>,
-    pub stopwatch: super::purge::Stopwatch,
+    pub stopwatch: super::purge_stopwatch::Stopwatch,
 }
 
 impl HistoryLeader {

@@ -33,6 +33,7 @@ mod left_behind;
 mod local_pieces;
 mod plan;
 mod purge;
+mod purge_stopwatch;
 mod sampler;
 mod status;
 mod store_checks;
