@@ -204,7 +204,8 @@ impl Scenario {
 
     fn restore(&self, state: &mut State, id: usize, disk: Disk) {
         state.servers[id].loss = Some(Loss::Restored(state.entry(disk.last).stage));
-        state.servers[id].disk = disk;
+        let bare = state.servers[id].disk.bare | disk.bare;
+        state.servers[id].disk = Disk { bare, ..disk };
         self.restart(state, id);
     }
 

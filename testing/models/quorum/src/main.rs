@@ -1,6 +1,6 @@
 //! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
 //! empty, old and damaged disks, restarts with and without a proof, replaced machines that wake or reboot, witnesses,
-//! and voters that are marked away. No committed entry may be lost.
+//! light voters, and voters that are marked away. No committed entry may be lost.
 //!
 //! ```text
 //! cargo run --release -p wrenfield-model
@@ -14,6 +14,7 @@
 
 mod absences;
 mod faults;
+mod light;
 mod protocol;
 mod state;
 
@@ -60,6 +61,8 @@ struct Scenario {
     bounds: Bounds,
     /// Whether leaders may mark voters away.
     marks_away: bool,
+    /// Whether voters may jump to checkpoints, which have no reports.
+    has_light_voters: bool,
     flaw: Option<Flaw>,
 }
 
@@ -136,6 +139,10 @@ enum Flaw {
     AWitnessMayHaveAProof,
     /// A process that has pledged leaves a proof, so the next one counts at once.
     AProofOutlivesAPledge,
+    /// Two voters are sent entries without their reports, and count towards a commit all the same.
+    HeadersCount,
+    /// A voter that jumps to a checkpoint drops the reports in its log, and does not first write them out.
+    ACheckpointDisplacesReports,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -157,12 +164,17 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
             fives,
             bounds,
             marks_away: false,
+            has_light_voters: false,
             flaw: None,
         }
     };
     let with_absences = |name, start, fives: &[[u16; 5]], bounds| Scenario {
         marks_away: true,
         ..scenario(name, start, fives, bounds)
+    };
+    let with_light_voters = |scenario| Scenario {
+        has_light_voters: true,
+        ..scenario
     };
     let bounds = |entries, failed_rounds, elections, faults| Bounds {
         entries,
@@ -354,6 +366,51 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
             ),
             vec![],
         ),
+        (
+            with_light_voters(scenario(
+                "light voters",
+                Running,
+                &[first],
+                bounds(3, 1, 1, Some(3)),
+            )),
+            vec![HeadersCount, ACheckpointDisplacesReports, ThreeMayBeLost],
+        ),
+        (
+            with_light_voters(scenario(
+                "light voters and a blackout",
+                Running,
+                &[first],
+                bounds(2, 1, 1, None),
+            )),
+            vec![HeadersCount],
+        ),
+        (
+            with_light_voters(scenario(
+                "light voters and proofs",
+                RunningWithProofs,
+                &[first],
+                bounds(3, 0, 0, Some(2)),
+            )),
+            vec![HeadersCount],
+        ),
+        (
+            with_light_voters(scenario(
+                "light voters and a move",
+                Running,
+                &[first, second],
+                bounds(3, 0, 0, Some(2)),
+            )),
+            vec![HeadersCount],
+        ),
+        (
+            with_light_voters(with_absences(
+                "light voters and an absence",
+                Running,
+                &[first],
+                bounds(3, 0, 0, Some(2)),
+            )),
+            vec![HeadersCount],
+        ),
     ]
 }
 
@@ -402,6 +459,7 @@ impl Model for Scenario {
             faults: 0,
             term: 0,
             has_forked: false,
+            is_short_of_copies: false,
         };
         if self.start == Start::Named {
             return vec![named];
@@ -455,7 +513,10 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NOTHING_IS_LOST, |scenario: &Self, state: &State| {
-                !state.has_forked && !scenario.could_follow_a_stale_log(state)
+                !state.has_forked
+                    && !state.is_short_of_copies
+                    && !(scenario.has_light_voters && state.has_lost_reports())
+                    && !scenario.could_follow_a_stale_log(state)
             }),
             Property::always(SOUND_DISKS_COUNT, |scenario: &Self, state: &State| {
                 !scenario.could_blank_a_sound_disk(state)

@@ -35,6 +35,10 @@ pub enum Step {
         /// could count as recovered also make a pledge.
         witnesses: Set,
     },
+    /// A voter that has been sent no entries jumps to the leader's checkpoint.
+    Install { leader: usize, voter: usize },
+    /// It copies the reports that its checkpoints stand for.
+    Repair(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +60,7 @@ impl Scenario {
             if server.is_named {
                 offer(Step::Found(me));
             }
+            self.light_steps(state, me, &mut offer);
             if state.entries.len() > self.bounds.entries {
                 continue;
             }
@@ -131,6 +136,8 @@ impl Scenario {
 
     pub fn take(&self, state: &mut State, step: Step) {
         match step {
+            Step::Install { leader, voter } => self.install(state, leader, voter),
+            Step::Repair(me) => self.repair(state, me),
             Step::Found(me) => {
                 let server = &mut state.servers[me];
                 (server.is_named, server.is_recovered, server.disk.joined) = (false, true, true);
@@ -169,6 +176,7 @@ impl Scenario {
                     state.servers[witness].joins &= !(1 << last);
                 }
                 let Entry { term, stage, .. } = state.entry(last);
+                self.send_reports(state, leader, followers, last);
                 for server in members(followers) {
                     let server = &mut state.servers[server];
                     (server.disk.term, server.disk.last, server.leads) = (term, last, None);
@@ -181,6 +189,7 @@ impl Scenario {
                 state.servers[leader].leads = Some(applied);
                 if self.is_quorum_with(state, leader, applied, followers, witnesses) {
                     state.has_forked |= !state.holds(last, state.committed);
+                    state.is_short_of_copies |= self.has_light_voters && !state.is_saved(last);
                     state.committed = last;
                     members(followers).for_each(|server| self.apply_marks(state, server));
                     state.servers[leader].leads =
@@ -301,7 +310,11 @@ impl Scenario {
         }
         if mark.is_some() || !self.has_proofs() {
             (server.is_recovered, server.is_named, server.disk.joined) = (true, false, true);
-            (server.loss, server.lineage) = (None, mark.map(Lineage::of));
+            server.lineage = mark.map(Lineage::of);
+            // A disk stays lost until its history is back too.
+            if state.has_every_report(&server) {
+                server.loss = None;
+            }
         }
         state.servers[me] = server;
     }

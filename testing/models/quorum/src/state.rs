@@ -33,6 +33,8 @@ pub struct State {
     pub faults: u8,
     /// A term has been won out of order, or an entry committed that does not follow the one before.
     pub has_forked: bool,
+    /// An entry was committed while fewer than three disks had its reports.
+    pub is_short_of_copies: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -79,6 +81,8 @@ pub struct Disk {
     pub last: EntryId,
     pub joined: bool,
     pub joined_at: EntryId,
+    /// The entries that a checkpoint stands for, and whose reports it lacks.
+    pub bare: crate::light::Entries,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
