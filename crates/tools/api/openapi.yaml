@@ -494,7 +494,7 @@ paths:
       summary: Set how history is protected. Every shard then converts what it has, which status shows as repair
       requestBody:
         required: true
-        content: { application/json: { schema: { enum: [coded, five_copies] } } }
+        content: { application/json: { schema: { enum: [coded, five_copies, light] } } }
       responses: *command
 
   /v1/reservations:

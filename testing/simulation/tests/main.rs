@@ -15,6 +15,7 @@ mod damage;
 mod endings;
 mod erasure;
 mod failover;
+mod fewer_sites;
 mod flow;
 mod footprints;
 mod forgeries;

@@ -97,6 +97,20 @@ impl Placement {
         }
     }
 
+    /// The two that are furthest from its home, which [may be sent no reports](crate::Redundancy::Light).
+    pub fn light_voters(&self) -> &[ServerId] {
+        &self.target[3..]
+    }
+
+    /// The light voter whose piece of each flush `server` builds beside its own. Each has another builder, so one faulty
+    /// server spoils at most two pieces. Neither is the usual leader, and the first is often in its light voter's site.
+    pub fn builds_for(&self, server: ServerId) -> Option<ServerId> {
+        let [_, second, third, fourth, fifth] = self.target;
+        let pairs = [(third, fourth), (second, fifth)];
+        let pair = pairs.into_iter().find(|(builder, _)| *builder == server);
+        pair.map(|(_, light)| light)
+    }
+
     pub fn is_moving(&self) -> bool {
         self.holders.len() > REPLICAS
     }

@@ -42,6 +42,12 @@ pub struct Counters {
     /// Likewise: those of them whose former leader turned out to be less than a second late.
     #[serde(skip)]
     pub needless_elections: u64,
+    /// Likewise: appends that it has passed on to the other voter of its site.
+    #[serde(skip)]
+    pub appends_relayed: u64,
+    /// Likewise: how often a shard that it leads has gone back to sending reports to its light voters.
+    #[serde(skip)]
+    pub light_voter_wakes: u64,
     /// Likewise: how many commands have entered each state in shards led from here.
     #[serde(skip)]
     pub commands: BTreeMap<crate::mail::State, u64>,

@@ -228,10 +228,14 @@ fn carry_out(
                 &priority,
             );
             let is_behind = || !matches!(priority(), Priority::Background);
-            Some(Done::Flushed {
-                shard,
-                checkpoint: flush::write(folder, &flush, segment, pieces, shared, pace, is_behind)?,
-            })
+            let checkpoint =
+                flush::write(folder, &flush, segment, pieces, shared, pace, is_behind)?;
+            if (shared.manifest(shard))
+                .is_some_and(|it| it.redundancy.scheme == directory::Redundancy::Light)
+            {
+                replica.offer(&checkpoint);
+            }
+            Some(Done::Flushed { shard, checkpoint })
         }
         Job::SetLogAside {
             shard,

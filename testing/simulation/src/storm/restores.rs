@@ -59,6 +59,7 @@ fn storm(seed: u64, upheavals: [Option<Upheaval>; 2], must_boot: bool, trace: Tr
     let mut world = World::new(seed, shape);
     world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed % 3) as usize]));
     world.run_until_whole(WHOLE_WITHIN);
+    super::light::ask_if_due(&mut world);
     world.begin_endings(seed);
     let mut kept = Vec::new();
     for upheaval in upheavals {

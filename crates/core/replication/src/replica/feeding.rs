@@ -147,6 +147,9 @@ impl Replica {
                 self.raft.send_entries(member, proposed.min(1));
                 continue;
             };
+            if leadership.calm.is_resting(member) {
+                continue;
+            }
             let feed = &mut follower.feed;
             feed.go_back_to(next);
             let credit = feed.credit_left(awaited.contains(&member), now);
@@ -180,7 +183,10 @@ impl Replica {
         let (mut behind, mut awaited) = (Vec::from_iter(behind), Vec::new());
         behind.sort_unstable();
         let has_a_quorum_without = |behind: &[(_, ServerId)]| {
-            let claim_of = |server| match behind.iter().any(|it| it.1 == server) {
+            let is_lacking = |server| {
+                behind.iter().any(|it| it.1 == server) || leadership.calm.is_stood_in_for(server)
+            };
+            let claim_of = |server| match is_lacking(server) {
                 true => Claim::default(),
                 false => self.live_claim(leadership, server),
             };

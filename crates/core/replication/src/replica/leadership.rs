@@ -9,6 +9,7 @@ use directory::ServerId;
 use super::Replica;
 use super::feeding::Feed;
 use super::read_index::ReadIndex;
+use super::resting::Calm;
 use super::testimony::Testimony;
 use crate::adapter::Resend;
 use crate::command::{Command, OnDisk};
@@ -35,6 +36,7 @@ pub(super) struct Leadership {
     pub absentee: Option<(ServerId, u32)>,
     pub read_index: ReadIndex,
     pub transfer: Transfer,
+    pub calm: Calm,
     /// We have found that we ourselves count as recovered.
     pub is_recovered: bool,
     /// What has been proposed in this turn. `None` if the turn has given no reason to send anything.
@@ -85,6 +87,7 @@ impl Leadership {
             absentee: None,
             read_index: ReadIndex::default(),
             transfer: Transfer::default(),
+            calm: Calm::default(),
             is_recovered: false,
             unsent_bytes: None,
             is_marked: false,
@@ -139,6 +142,9 @@ impl Replica {
     }
 
     pub(super) fn append(&mut self, command: Command) -> Index {
+        if !matches!(command, Command::Application(_)) {
+            self.wake_voters();
+        }
         self.raft.append(command);
         self.collect();
         let last = self.log().last();
@@ -156,9 +162,13 @@ impl Replica {
         leadership.is_recovered = weight == RecoveryState::Recovered;
         leadership.past_commits.rotate_right(1);
         leadership.past_commits[0] = commit.max(leadership.past_commits[1]);
-        for follower in leadership.followers.values_mut() {
+        for (&server, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
-            follower.stalled_ticks = if follower.acked < last {
+            let due = match self.raft.streams_from(server) {
+                Some(next) if leadership.calm.is_resting(server) => next - 1,
+                _ => last,
+            };
+            follower.stalled_ticks = if follower.acked < due {
                 follower.stalled_ticks.saturating_add(1)
             } else {
                 0
@@ -407,6 +417,7 @@ impl Replica {
             return;
         };
         leadership.followers.remove(&server);
+        leadership.calm.end();
         if self.applied.membership.has_member(server) {
             self.raft.reset_progress(server);
             self.collect();

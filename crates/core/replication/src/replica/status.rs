@@ -98,7 +98,8 @@ impl Replica {
             live: follower.is_some_and(|it| it.is_live()),
             recovered: follower
                 .is_some_and(|it| it.recovery == RecoveryState::Recovered && has_every_mark),
-            caught_up: follower.is_some_and(|it| leadership.is_caught_up(it)),
+            caught_up: leadership.calm.is_resting(server)
+                || follower.is_some_and(|it| leadership.is_caught_up(it)),
             acked: follower.map_or(0, |it| it.acked),
         })
     }

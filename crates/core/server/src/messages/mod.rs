@@ -142,7 +142,7 @@ pub(crate) struct Part {
     pub bytes: Bytes,
 }
 
-/// A Raft message on its way round a broken link.
+/// A Raft message on its way round a broken link, or to the second voter of a site.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Relayed {
     pub log: LogId,
@@ -153,6 +153,17 @@ pub(crate) struct Relayed {
 }
 
 impl Relayed {
+    pub fn new(log: LogId, from: ServerId, to: ServerId, message: &replication::Message) -> Self {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        Self {
+            log,
+            from,
+            to,
+            message: bytes.into(),
+        }
+    }
+
     /// A holder can already say what it likes about its own logs. This lets it say nothing about any other.
     pub fn stays_within(&self, placement: &Placement, sender: ServerId) -> bool {
         [self.from, self.to, sender]

@@ -44,6 +44,12 @@ impl RaftGroup {
         !matches!(self.fetch, Fetch::Idle)
     }
 
+    /// A light voter fetches a checkpoint after every flush, which is no news to an operator.
+    pub fn is_catching_up_by_checkpoint(&self, cx: &Context) -> bool {
+        let is_light = (self.shard()).is_some_and(|it| it.light_voters(cx).contains(&cx.me));
+        self.is_fetching() && !(is_light && self.replica.is_recovered())
+    }
+
     /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
     pub(super) fn poll_while_full(&mut self, cx: &Context, out: &mut Outbox) {
         if cx.disk_levels.of(cx.me) == DiskLevel::Full
@@ -109,6 +115,9 @@ impl RaftGroup {
     pub fn on_done(&mut self, done: Done, cx: &mut Context, rpc: &mut Rpc, load: &mut Load) {
         if matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }) {
             self.writes_in_flight.pop_front();
+        }
+        if let Done::Flushed { checkpoint, .. } = &done {
+            self.replica.offer_checkpoint(checkpoint.at.milestone());
         }
         match (done, &mut self.machine) {
             (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {

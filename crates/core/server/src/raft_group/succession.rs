@@ -36,6 +36,7 @@ pub(super) struct Succession {
 impl RaftGroup {
     /// `peer` has fallen silent, or closed its connection. `is_fit` is whether this server would lead well.
     pub fn on_missed(&mut self, peer: ServerId, is_fit: bool, cx: &Context, rpc: &Rpc) {
+        self.replica.doubt_follower(peer);
         if !self.replica.doubt_leader(peer) {
             return;
         }

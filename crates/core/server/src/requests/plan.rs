@@ -391,6 +391,9 @@ fn plan_as_listed(
             wanted: wanted.map(Box::new),
             if_epoch,
         }),
+        Request::SetRedundancy(scheme) if gossip.directory().group_version() < scheme.needs() => {
+            Err(Refusal::NotFinalised)
+        }
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
         Request::Reserve(request) => to_control(Change::Reserve(request)),

@@ -83,7 +83,7 @@ impl Server {
         let fetching = self
             .raft_groups
             .iter()
-            .filter(|(_, raft_group)| raft_group.is_fetching())
+            .filter(|(_, raft_group)| raft_group.is_catching_up_by_checkpoint(&self.cx))
             .map(|(&log, _)| log);
         let forked = self
             .raft_groups

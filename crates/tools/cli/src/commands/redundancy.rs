@@ -5,16 +5,18 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use crate::group::Target;
 
-const NAMES: [(&str, directory::Redundancy); 2] = [
+const NAMES: [(&str, directory::Redundancy); 3] = [
     ("coded", directory::Redundancy::Coded),
     ("five-copies", directory::Redundancy::FiveCopies),
+    ("light", directory::Redundancy::Light),
 ];
 
 /// Show or set how history is protected; by default it is erasure coded
 ///
 /// `coded` takes the room of 1.7 copies, and survives the loss of any two disks or any one site.
 /// `five-copies` survives the loss of four disks. All history is converted, in the background, and
-/// `status` shows how far that has got.
+/// `status` shows how far that has got. `light` is `coded`, with reports sent to only three voters
+/// while those are prompt. It saves bytes between sites, and each failure stops acks for longer.
 #[derive(clap::Args)]
 pub struct Redundancy {
     #[arg(value_parser = PossibleValuesParser::new(NAMES.map(|(name, _)| name)).map(named))]

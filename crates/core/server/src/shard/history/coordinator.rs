@@ -180,37 +180,39 @@ impl Coordinator {
         }
         let target = Holders::among(voters, manifest.redundancy.scheme, manifest.target);
         let setting = view.directory.redundancy;
-        let changes =
-            if setting != manifest.redundancy && setting.version >= manifest.redundancy.version {
-                vec![ManifestChange::Redundancy(setting)]
-            } else if manifest.target != Some(target) {
-                vec![ManifestChange::Target(target)]
-            } else {
-                let mut changes = mem::take(&mut self.plan.durable_marks);
-                let is_keeping_up = |(server, _)| {
-                    self.heard.contains(&server)
-                        && self
-                            .inventory(server)
-                            .state
-                            .in_log
-                            .end
-                            .saturating_add(MAX_FLUSHES_BEHIND)
-                            >= manifest.flushes()
-                };
-                let is_a_holder_behind = !target.iter().all(is_keeping_up);
-                let has_waited = view.now >= self.since + INVENTORY_TIMEOUT;
-                if is_a_holder_behind != manifest.is_a_holder_behind
-                    && (has_waited || !is_a_holder_behind)
-                {
-                    changes.push(ManifestChange::HolderBehind(is_a_holder_behind));
-                }
-                // An error is not damage, so only an operator gives up what a disk may yet give back.
-                let may_come_back = self.heard_from.iter().any(|it| it.has_read_errors);
-                if self.is_abandoned(view.layout()) && !may_come_back {
-                    changes.extend(self.losses(view.layout()));
-                }
-                changes
+        let changes = if setting != manifest.redundancy
+            && setting.version >= manifest.redundancy.version
+            && view.state.ledger.version >= setting.scheme.needs()
+        {
+            vec![ManifestChange::Redundancy(setting)]
+        } else if manifest.target != Some(target) {
+            vec![ManifestChange::Target(target)]
+        } else {
+            let mut changes = mem::take(&mut self.plan.durable_marks);
+            let is_keeping_up = |(server, _)| {
+                self.heard.contains(&server)
+                    && self
+                        .inventory(server)
+                        .state
+                        .in_log
+                        .end
+                        .saturating_add(MAX_FLUSHES_BEHIND)
+                        >= manifest.flushes()
             };
+            let is_a_holder_behind = !target.iter().all(is_keeping_up);
+            let has_waited = view.now >= self.since + INVENTORY_TIMEOUT;
+            if is_a_holder_behind != manifest.is_a_holder_behind
+                && (has_waited || !is_a_holder_behind)
+            {
+                changes.push(ManifestChange::HolderBehind(is_a_holder_behind));
+            }
+            // An error is not damage, so only an operator gives up what a disk may yet give back.
+            let may_come_back = self.heard_from.iter().any(|it| it.has_read_errors);
+            if self.is_abandoned(view.layout()) && !may_come_back {
+                changes.extend(self.losses(view.layout()));
+            }
+            changes
+        };
         self.proposing(changes)
     }
 

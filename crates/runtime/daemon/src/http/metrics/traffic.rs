@@ -53,6 +53,16 @@ impl Page {
                 server.needless_elections,
             ),
             (
+                "appends_relayed_total",
+                "Appends that this server passed on to the other voter of its site.",
+                server.appends_relayed,
+            ),
+            (
+                "light_voter_wakes_total",
+                "Times that a shard led from here went back to sending reports to its light voters.",
+                server.light_voter_wakes,
+            ),
+            (
                 "replies_dropped_total",
                 "Replies that the kernel would not take.",
                 socket.replies_dropped,

@@ -8,8 +8,8 @@ mod tests;
 use std::collections::BTreeMap;
 
 use directory::{
-    Description, Holders, Manifest, ManifestChange, PARTS, PieceId, Pieces, Segment, SegmentId,
-    Segments, ServerId,
+    Description, Holders, Manifest, ManifestChange, PARTS, PieceId, Pieces, Redundancy, Segment,
+    SegmentId, Segments, ServerId,
 };
 
 use self::copies::Copies;
@@ -202,8 +202,14 @@ impl RepairPlan {
         {
             return;
         }
-        self.damaged += 1;
-        let Some(spare_disks) = copies.spare_disks(|_| true) else {
+        let spare_disks = copies.spare_disks(|_| true);
+        // Light voters copy their pieces of every flush.
+        let is_usual = manifest.redundancy.scheme == Redundancy::Light
+            && !manifest.is_a_holder_behind
+            && segment.durable.is_none()
+            && segment.id.flushes().end == manifest.flushes();
+        self.damaged += u64::from(!is_usual || spare_disks != Some(FULL_PROTECTION));
+        let Some(spare_disks) = spare_disks else {
             // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
             let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
                 (server == leader || is_in_target(server))
