@@ -66,6 +66,7 @@ fn longest_stall(world: &mut World) -> Duration {
 }
 
 fn heal_and_audit(world: &mut World) {
+    world.is_reading = true;
     world.check_assessments();
     world.run_until_acked(ms(15_000));
     world.run_until_whole(ms(90_000));
@@ -94,6 +95,7 @@ fn light_voters_are_sent_no_reports_and_still_get_their_pieces() {
     for server in world.initial_voters_of(0) {
         assert_eq!(pieces(&world, server), flushes + 1, "server {server}");
     }
+    world.is_reading = true;
     world.check_assessments();
     world.run_until_called_healthy(ms(60_000));
     assert_eq!(world.count(|it| it.light_voter_wakes), 0);

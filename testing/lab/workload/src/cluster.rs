@@ -24,6 +24,9 @@ pub struct Cluster {
     pub site_zones: Vec<String>,
     /// `None` leaves it to the product.
     pub spread: Option<String>,
+    /// Whether the driver runs `wrenfield redundancy light` before the load begins.
+    // Off by default, as in the product. Turn it on to measure its bytes or its waits. See journal/light-voters.md.
+    pub light_voters: bool,
     /// How late the router learns that a server came or went.
     pub converge: Duration,
     /// How long a server has between SIGTERM and SIGKILL.
@@ -102,6 +105,7 @@ impl Cluster {
             site_weights,
             site_zones,
             spread: keys.optional("spread")?,
+            light_voters: keys.optional("light_voters")?.unwrap_or(false),
             converge: keys
                 .seconds("converge_s")?
                 .unwrap_or(Duration::from_secs(1)),

@@ -143,6 +143,11 @@ impl<'a> Group<'a> {
             );
         }
         group.archive_after(workload.cluster.archive_after)?;
+        if workload.cluster.light_voters {
+            group.insist("its light voters", |server| {
+                server.api.set_redundancy(directory::Redundancy::Light)
+            })?;
+        }
         if let Some(age) = workload.cluster.retention {
             let age_s = NonZeroU64::new(age.as_secs_f64().ceil() as u64);
             group.insist("its retention", |server| {
