@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use directory::{GroupVersion, LogId, Redundancy, ServerId};
+use directory::{GroupVersion, LogId, Redundancy};
 use server::{Purpose, Refusal, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -121,7 +121,7 @@ fn a_blackout_with_two_of_the_three_full_disks_empty_loses_nothing() {
     for kept in 0..3 {
         let mut world = busy(kept as u64, shape(5, 1), Redundancy::Light);
         let voters = world.initial_voters_of(0);
-        voters.map(Fault::CutPower).map(|it| world.inflict(it));
+        (voters.iter()).for_each(|it| world.inflict(Fault::CutPower(*it)));
         for (place, server) in voters.into_iter().enumerate() {
             let disk = match place < 3 && place != kept {
                 true => OnDisk::Empty,
