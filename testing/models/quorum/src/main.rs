@@ -513,10 +513,10 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NOTHING_IS_LOST, |scenario: &Self, state: &State| {
-                !state.has_forked
-                    && !state.is_short_of_copies
-                    && !(scenario.has_light_voters && state.has_lost_reports())
-                    && !scenario.could_follow_a_stale_log(state)
+                !(state.has_forked
+                    || state.is_short_of_copies
+                    || scenario.has_light_voters && state.has_lost_reports()
+                    || scenario.could_follow_a_stale_log(state))
             }),
             Property::always(SOUND_DISKS_COUNT, |scenario: &Self, state: &State| {
                 !scenario.could_blank_a_sound_disk(state)
