@@ -75,7 +75,7 @@ fn heal_and_audit(world: &mut World) {
 }
 
 #[test]
-fn light_voters_are_sent_no_reports_and_still_get_their_pieces() {
+fn light_voters_are_sent_no_reports_and_hold_no_piece_of_a_flush() {
     let mut coded = busy(0, shape(5, 1), Redundancy::Coded);
     let mut world = busy(0, shape(5, 1), Redundancy::Light);
     let flushes = world.flushes_of(0);
@@ -92,13 +92,45 @@ fn light_voters_are_sent_no_reports_and_still_get_their_pieces() {
         all.filter(|(of, id)| *of == shard && id.segment.last <= flushes)
             .count() as u64
     };
-    for server in world.initial_voters_of(0) {
-        assert_eq!(pieces(&world, server), flushes + 1, "server {server}");
-    }
+    let held = world.initial_voters_of(0).map(|it| pieces(&world, it));
+    assert_eq!(held, [3, 3, 3, 0, 0].map(|each| each * (flushes + 1)));
     world.is_reading = true;
     world.check_assessments();
     world.run_until_called_healthy(ms(60_000));
     assert_eq!(world.count(|it| it.light_voter_wakes), 0);
+    heal_and_audit(&mut world);
+}
+
+#[test]
+fn a_light_voter_is_sent_only_its_parity_of_a_compaction() {
+    let mut world = busy(0, shape(5, 1), Redundancy::Light);
+    world.run_for(ms(30_000));
+    world.is_reporting = false;
+    world.command(Request::Compact { id: 1 });
+    world.run_until(ms(60_000), |it| {
+        (!it.has_done_all_commands()).then(|| "it is compacting".into())
+    });
+
+    let sent = world.count(|it| it.bytes_between_sites[Purpose::Compaction]);
+    let is_parity = |name: &str| name.ends_with(".parity");
+    let files = world
+        .servers()
+        .into_iter()
+        .flat_map(|it| world.files_on(it));
+    let parity: usize = files.filter(|it| is_parity(&it.0)).map(|it| it.1).sum();
+    assert!(
+        parity > 0 && (parity..parity * 3 / 2).contains(&(sent as usize)),
+        "{sent} for {parity}"
+    );
+    let shard = world.shard_of(0);
+    for server in world.initial_voters_of(0) {
+        let pieces = world.pieces_on(server).into_iter();
+        assert_eq!(
+            pieces.filter(|it| it.0 == shard).count(),
+            1,
+            "server {server}"
+        );
+    }
     heal_and_audit(&mut world);
 }
 

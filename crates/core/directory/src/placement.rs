@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use crate::{ServerId, SiteId};
+use crate::{PARTS, ServerId, SiteId};
 
 /// A majority of five is the promised three servers...
 pub const REPLICAS: usize = 5;
@@ -99,16 +99,7 @@ impl Placement {
 
     /// The two that are furthest from its home, which [may be sent no reports](crate::Redundancy::Light).
     pub fn light_voters(&self) -> &[ServerId] {
-        &self.target[3..]
-    }
-
-    /// The light voter whose piece of each flush `server` builds beside its own. Each has another builder, so one faulty
-    /// server spoils at most two pieces. Neither is the usual leader, and the first is often in its light voter's site.
-    pub fn builds_for(&self, server: ServerId) -> Option<ServerId> {
-        let [_, second, third, fourth, fifth] = self.target;
-        let pairs = [(third, fourth), (second, fifth)];
-        let pair = pairs.into_iter().find(|(builder, _)| *builder == server);
-        pair.map(|(_, light)| light)
+        &self.target[PARTS..]
     }
 
     pub fn is_moving(&self) -> bool {

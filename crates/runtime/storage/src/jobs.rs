@@ -230,11 +230,6 @@ fn carry_out(
             let is_behind = || !matches!(priority(), Priority::Background);
             let checkpoint =
                 flush::write(folder, &flush, segment, pieces, shared, pace, is_behind)?;
-            if (shared.manifest(shard))
-                .is_some_and(|it| it.redundancy.scheme == directory::Redundancy::Light)
-            {
-                replica.offer(&checkpoint);
-            }
             Some(Done::Flushed { shard, checkpoint })
         }
         Job::SetLogAside {

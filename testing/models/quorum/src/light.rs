@@ -7,11 +7,8 @@
 use crate::{
     Flaw, Scenario,
     protocol::{Set, Step, members},
-    state::{EntryId, Server, State},
+    state::{Entries, EntryId, Server, State},
 };
-
-/// A bit for each place in [`State::entries`].
-pub type Entries = u8;
 
 impl State {
     fn entries_of(&self, last: EntryId) -> Entries {

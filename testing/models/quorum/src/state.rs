@@ -16,6 +16,9 @@ pub const MARKED_AWAY: u8 = u8::MAX;
 /// A place in [`State::entries`]. 0 is the empty log, and an entry comes after its ancestors.
 pub type EntryId = u8;
 
+/// A bit for each place in [`State::entries`].
+pub type Entries = u8;
+
 /// How far the log's voters have changed: `2n` is the n-th five, and `2n + 1` is joint with the next.
 pub type Stage = u8;
 
@@ -82,7 +85,7 @@ pub struct Disk {
     pub joined: bool,
     pub joined_at: EntryId,
     /// The entries that a checkpoint stands for, and whose reports it lacks.
-    pub bare: crate::light::Entries,
+    pub bare: Entries,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

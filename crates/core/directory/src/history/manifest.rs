@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cut, Description, Erasures, Holders, Lack, LostReports, Object, ObjectFault, PARTS, Piece,
-    PieceId, Pieces, RedundancySetting, SegmentId,
+    PieceId, Pieces, Redundancy, RedundancySetting, SegmentId,
 };
 use crate::{ChunkedVec, Milestone, ServerId, Slice};
 
@@ -139,13 +139,12 @@ impl ManifestChange {
     /// The flushes whose segments it may change, or whose pieces it may give to other servers.
     pub fn touches(&self) -> Range<u64> {
         match self {
-            Self::Target(_) => 0..u64::MAX,
+            Self::Target(_) | Self::Redundancy(_) => 0..u64::MAX,
             Self::MarkDurable(id, _) | Self::Lose(id, _) | Self::Archived { id, .. } => {
                 id.flushes()
             }
             Self::Adopt(segment) => segment.id.flushes(),
-            Self::Redundancy(_)
-            | Self::HolderBehind(_)
+            Self::HolderBehind(_)
             | Self::Compact(_)
             | Self::CompactBefore(_)
             | Self::ArchiveEpoch(_)
@@ -255,7 +254,12 @@ impl Manifest {
 
     /// Where a segment's pieces belong.
     pub fn holders_wanted(&self, segment: &Segment) -> Option<Holders> {
-        self.target.filter(|_| segment.archived.is_none())
+        let target = self.target.filter(|_| segment.archived.is_none())?;
+        let is_a_flush = segment.id.first == segment.id.last;
+        Some(match self.redundancy.scheme {
+            Redundancy::Light if is_a_flush => target.with_three_copies(),
+            _ => target,
+        })
     }
 
     /// Whether `server` must keep this file if it has it.
@@ -334,7 +338,12 @@ impl Manifest {
 
     pub fn apply(&mut self, change: ManifestChange) {
         match change {
-            ManifestChange::Redundancy(setting) => self.redundancy = setting,
+            ManifestChange::Redundancy(setting) => {
+                // This gives out other pieces of each flush, even if the target stays as it is.
+                let schemes = [self.redundancy.scheme, setting.scheme];
+                self.revision += u64::from(schemes.contains(&Redundancy::Light));
+                self.redundancy = setting;
+            }
             ManifestChange::Target(target) => {
                 (self.target, self.compacting) = (Some(target), None);
                 self.revision += 1;

@@ -229,7 +229,7 @@ impl Task {
         let awaits_a_mark = |it: &Segment| {
             it.durable.is_none_or(|durable| {
                 // Five copies are giving way to coded pieces.
-                Some(durable.holders) != manifest.target
+                Some(durable.holders) != manifest.holders_wanted(it)
                     && !Pieces::PARTS.contains(self.piece.piece)
             })
         };

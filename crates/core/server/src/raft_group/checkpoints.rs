@@ -116,9 +116,6 @@ impl RaftGroup {
         if matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }) {
             self.writes_in_flight.pop_front();
         }
-        if let Done::Flushed { checkpoint, .. } = &done {
-            self.replica.offer_checkpoint(checkpoint.at.milestone());
-        }
         match (done, &mut self.machine) {
             (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
                 let checkpoint = checkpoint.filter(|it| self.can_start_from(it));
@@ -172,6 +169,7 @@ impl RaftGroup {
         };
         if is_current {
             self.replica.compact(&checkpoint.at);
+            self.replica.offer_checkpoint(checkpoint.at.milestone());
         }
     }
 

@@ -1,12 +1,12 @@
 //! When a shard's leader lets its two *light voters* rest, under [`Redundancy::Light`].
 //!
-//! They are then sent no entries. After each flush they fetch the leader's checkpoint, and copy their pieces from the
-//! two full voters that built those beside their own. That is all that they need while a shard does nothing but take
-//! reports. For anything else they are woken, and are ordinary followers. See `journal/light-voters.md`.
+//! They are then sent no entries, and fetch the leader's checkpoint after each flush. They hold no piece of a flush, so
+//! that is all that they need while a shard does nothing but take reports. For anything else, such as the start of a
+//! compaction, they are woken, and are ordinary followers. See `journal/light-voters.md`.
 
 use std::time::Duration;
 
-use directory::{DiskLevel, ManifestChange, Redundancy, ServerId};
+use directory::{DiskLevel, Manifest, ManifestChange, Redundancy, ServerId};
 use replication::Replica;
 
 use super::{
@@ -17,7 +17,7 @@ use crate::{Counters, context::Context};
 
 /// An idle shard has no bytes to save, and no flush is coming to bring its light voters up to date.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
-/// What a session or a segment adds to a checkpoint, with room for the piece that goes with it. A light voter would
+/// What a session or a segment adds to a checkpoint, with room for the parity that comes later. A light voter would
 /// save nothing on a flush of fewer bytes than this for each.
 const BREAK_EVEN_BYTES: usize = 64;
 
@@ -35,20 +35,30 @@ pub(super) struct Light {
 
 impl Light {
     /// `flush_bytes` is the size of the flush that the entry ends, if it does.
-    pub fn on_applied(&mut self, effects: &Effects, flush_bytes: Option<usize>) {
+    pub fn on_applied(
+        &mut self,
+        effects: &Effects,
+        manifest: &Manifest,
+        flush_bytes: Option<usize>,
+    ) {
         self.has_news |= effects.backups > 0
             || effects.compact
             || effects.checkpoint
-            || !effects.manifest_changes.iter().all(can_wait);
+            || !effects
+                .manifest_changes
+                .iter()
+                .all(|it| can_wait(it, manifest));
         self.flush_bytes = flush_bytes.or(self.flush_bytes);
     }
 }
 
 /// Whether it asks nothing of a holder but to delete what the next checkpoint would have it delete.
-fn can_wait(change: &ManifestChange) -> bool {
+fn can_wait(change: &ManifestChange, manifest: &Manifest) -> bool {
     match change {
-        ManifestChange::MarkDurable(id, _) => id.first == id.last && id.purged == 0,
-        ManifestChange::Archived { id, .. } => id.purged == 0,
+        // An operator's `compact` waits for those deletions.
+        ManifestChange::MarkDurable(id, _) | ManifestChange::Archived { id, .. } => {
+            id.first >= manifest.compact_before
+        }
         _ => false,
     }
 }

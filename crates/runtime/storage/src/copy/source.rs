@@ -86,7 +86,7 @@ fn answer(shared: &Shared, request: Request, held: &mut Bytes) -> Option<Reply> 
         }
         Request::Checkpoint { log, after } => shared
             .replica(log)?
-            .checkpoint_for_peers()
+            .checkpoint()
             .filter(|it| it.at.index > after)
             .map(Reply::Checkpoint),
         Request::Range {

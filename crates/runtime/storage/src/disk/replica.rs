@@ -31,9 +31,6 @@ pub struct Replica {
     files: CheckpointFiles,
     /// The durable checkpoint. Peers are served from this copy, and a damaged file is rewritten from it.
     checkpoint: Mutex<Option<Saved>>,
-    /// That of the last flush, until it is saved. It is saved only once every holder has its piece, and a light voter
-    /// needs it in order to get one.
-    unsaved: Mutex<Option<Checkpoint>>,
     /// Held while the checkpoint's file is written or checked, which is too slow to do under `checkpoint`.
     saving: Mutex<()>,
     retired: AtomicBool,
@@ -66,7 +63,6 @@ impl Replica {
             overtaken: OvertakenLogs::open(&path)?,
             fetches: AtomicUsize::new(0),
             checkpoint: Mutex::new(saved),
-            unsaved: Mutex::default(),
             saving: Mutex::default(),
             path,
             retired: AtomicBool::new(false),
@@ -86,20 +82,6 @@ impl Replica {
         self.saved().map(|it| it.checkpoint)
     }
 
-    /// Has peers be given this, until it or a later one is saved.
-    pub fn offer(&self, checkpoint: &Checkpoint) {
-        let mut unsaved = lock(&self.unsaved);
-        if (unsaved.as_ref()).is_none_or(|it| it.at.index < checkpoint.at.index) {
-            *unsaved = Some(checkpoint.clone());
-        }
-    }
-
-    pub fn checkpoint_for_peers(&self) -> Option<Checkpoint> {
-        let unsaved = lock(&self.unsaved).clone();
-        let both = unsaved.into_iter().chain(self.checkpoint());
-        both.max_by_key(|it| it.at.index)
-    }
-
     fn saved(&self) -> Option<Saved> {
         lock(&self.checkpoint).clone()
     }
@@ -114,9 +96,7 @@ impl Replica {
         let last = self.saved();
         if (last.as_ref()).is_none_or(|it| it.checkpoint.at.index < checkpoint.at.index) {
             let saved = self.files.save(checkpoint, last.as_ref(), pace)?;
-            let index = saved.checkpoint.at.index;
             *lock(&self.checkpoint) = Some(saved);
-            lock(&self.unsaved).take_if(|it| it.at.index <= index);
         }
         Ok(())
     }

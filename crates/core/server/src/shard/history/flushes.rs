@@ -23,8 +23,6 @@ const MAX_LATER_FLUSHES: u32 = 2;
 pub(super) struct Flushes {
     shard: ShardId,
     me: ServerId,
-    /// The light voter whose pieces it builds too, for that one to copy.
-    pub builds_for: Option<ServerId>,
     pending: VecDeque<Pending>,
 }
 
@@ -44,7 +42,6 @@ impl Flushes {
         Self {
             shard,
             me,
-            builds_for: None,
             pending: VecDeque::new(),
         }
     }
@@ -184,10 +181,7 @@ impl Flushes {
             .filter(|listed| is_new && listed.id == *segment);
         let mut pieces = listed
             .and_then(|listed| manifest.holders_wanted(listed))
-            .map_or(Pieces::NONE, |all| {
-                let servers = self.builds_for.into_iter().chain([self.me]);
-                servers.map(|it| all.of(it)).collect()
-            });
+            .map_or(Pieces::NONE, |all| all.of(self.me));
         if whole && is_not_yet_durable(*segment, manifest) {
             pieces = Pieces::PARTS;
         }

@@ -42,8 +42,8 @@ mod upload;
 use std::{mem, sync::Arc, time::Duration};
 
 use directory::{
-    Description, Layout, LogId, Manifest, ManifestChange, Milestone, Object, ObjectFault, PieceId,
-    REPLICAS, Redundancy, SegmentId, ServerId,
+    Description, Layout, Manifest, ManifestChange, Milestone, Object, ObjectFault, PieceId,
+    REPLICAS, SegmentId, ServerId,
 };
 use rand::Rng;
 use replication::Replica;
@@ -182,9 +182,6 @@ impl History {
         self.last_leader = view.replica.leader();
         self.is_unsettled = self.leader.is_some() && !view.may_propose;
         self.show_manifest_to_disk(view, out);
-        self.flushes.builds_for = (view.layout().placement(LogId::Shard(self.shard)))
-            .filter(|_| view.manifest().redundancy.scheme == Redundancy::Light)
-            .and_then(|it| it.builds_for(view.me));
         self.flushes.advance(
             view.manifest(),
             &self.local_pieces,

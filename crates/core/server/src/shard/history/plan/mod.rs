@@ -105,14 +105,13 @@ impl RepairPlan {
     /// Call once it has every segment.
     fn finish(self, manifest: &Manifest, inventories: &Inventories<'_>) -> Self {
         let mut plan = self;
-        plan.first_local =
-            manifest
-                .next_to_archive()
-                .zip(manifest.target)
-                .and_then(|(segment, wanted)| {
-                    Some((segment.id, Copies::of(segment, wanted, inventories).parts?))
-                });
-        if let Some((output, wanted)) = manifest.compaction_output().zip(manifest.target) {
+        plan.first_local = manifest.next_to_archive().and_then(|segment| {
+            let wanted = manifest.holders_wanted(segment)?;
+            Some((segment.id, Copies::of(segment, wanted, inventories).parts?))
+        });
+        if let Some(output) = manifest.compaction_output()
+            && let Some(wanted) = manifest.holders_wanted(&output)
+        {
             plan.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
         }
         plan.keep_the_most_urgent();
@@ -202,14 +201,8 @@ impl RepairPlan {
         {
             return;
         }
-        let spare_disks = copies.spare_disks(|_| true);
-        // Light voters copy their pieces of every flush.
-        let is_usual = manifest.redundancy.scheme == Redundancy::Light
-            && !manifest.is_a_holder_behind
-            && segment.durable.is_none()
-            && segment.id.flushes().end == manifest.flushes();
-        self.damaged += u64::from(!is_usual || spare_disks != Some(FULL_PROTECTION));
-        let Some(spare_disks) = spare_disks else {
+        self.damaged += 1;
+        let Some(spare_disks) = copies.spare_disks(|_| true) else {
             // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
             let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
                 (server == leader || is_in_target(server))
@@ -278,7 +271,15 @@ impl RepairPlan {
             self.assign(server, id, to_compact, TaskKind::Compact, u8::MAX);
             if let Some(parts) = output.parts {
                 let pieces = pieces - to_compact - output.not_to_make(inventory);
-                self.assign(server, id, pieces, TaskKind::Rebuild(parts), u8::MAX);
+                // A light voter would fetch all three parts. Its builder has them, and sends it only the parity.
+                let builder = (wanted.builder_for(server))
+                    .filter(|_| manifest.redundancy.scheme == Redundancy::Light)
+                    .filter(|it| {
+                        let inventory = output.inventories.get(it);
+                        inventory.is_some_and(|it| !output.not_to_make(it).contains(pieces))
+                    });
+                let maker = builder.unwrap_or(server);
+                self.assign(maker, id, pieces, TaskKind::Rebuild(parts), u8::MAX);
             }
         }
     }
