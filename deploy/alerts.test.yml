@@ -529,6 +529,18 @@ tests:
           - { labels: '{alertname="WrenfieldSessionsFlagged"}', value: 1 }
           - { labels: '{alertname="WrenfieldVehiclesMissReports"}', value: 1 }
 
+  - name: mailboxes that stay full, but not those that a split relieves
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shard_mailbox_bytes{instance="a", log="0"}', values: 0x25 33000000x10 }
+      - { series: 'wrenfield_shard_mailbox_bytes{instance="a", log="1"}', values: 0x10 33000000x30 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldMailboxesFull", log="1"}', value: 1 }] }
+
   - name: an erasure that is late, but not one that is waiting for its purge
     interval: 1m
     input_series:

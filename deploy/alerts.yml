@@ -278,6 +278,14 @@ groups:
         annotations:
           summary: "The reports of {{ $value }} vehicles are flagged as perhaps incomplete. `wrenfield status` says what to do."
 
+      # A rollout fills a shard for a minute or two, until that has split.
+      - alert: WrenfieldMailboxesFull
+        expr: max by (log) (wrenfield_shard_mailbox_bytes) > 0.9 * 32 * 1024 * 1024
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Shard {{ $labels.log }} has little room for commands, and refuses senders that have many pending. `wrenfield status` says what to do."
+
       - alert: WrenfieldErasureLate
         expr: max by (log) (wrenfield_shard_erasure_age_seconds) > 23 * 86400
         labels: { severity: ticket }

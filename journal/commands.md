@@ -73,7 +73,6 @@ It first sent in one burst all that had fallen due before the upgrade was finali
 - Each checkpoint encodes all of its shard's mailboxes again, which is why they are held to 32 MiB.
 - Vehicles do not learn of a sender's revocation. Only servers enforce it.
 - A return to snapshots that nobody announces does not hold commands. The vehicle's own record still stops a repeat.
-- Vehicles behind a gateway cannot fetch commands.
 
 ## Bugs
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-WAITING, FETCH, RECEIPT, DIGEST, FILLER = 16, 17, 18, 19, 0
+WAITING, FETCH, RECEIPT, DIGEST, DIGEST_OF_A_FAILURE, FILLER = 16, 17, 18, 19, 20, 0
 MAX_RESULT_BYTES = 192
 FILLER_BYTES = 212  # with the fetch, they make a packet of 256
 RECEIPT_AND_DIGEST_BYTES = 213  # the most that a narrow path has room for
@@ -99,18 +99,19 @@ def open_envelope(envelope: bytes, session: int, roots: tuple[bytes, bytes]) -> 
 
 @dataclass
 class Inbox:
-    """On a real vehicle, store the first five fields durably whenever they change."""
+    """On a real vehicle, store the first six fields durably whenever they change."""
 
     command: Command | None = None  # the application has yet to finish it
     receipt: bytes | None = None  # the group has yet to save it
     digest: bytes = b""  # of the receipt's command, unless that was rejected
+    has_failed: bool = False  # of the same command
     finished: dict[bytes, int] = field(default_factory=dict)  # ids, and when each was signed
     floor_ms: int = 0
     is_waiting: bool = False  # set it to ask the group, as a parked vehicle must
     _label: bytes = b""
     _envelope: bytes = b""
 
-    def finish(self, result: bytes) -> None:
+    def finish(self, result: bytes, *, failed: bool = False) -> None:
         if self.command is None or len(result) > MAX_RESULT_BYTES:
             raise ValueError("there is no command, or its result is too long")
         self.finished[self.command.id] = self.command.issued_ms
@@ -118,13 +119,14 @@ class Inbox:
             oldest = min(self.finished, key=self.finished.__getitem__)
             self.floor_ms = max(self.floor_ms, self.finished.pop(oldest))
         self.receipt = self.command.id + bytes([Outcome.DONE]) + result
-        self.command = None
+        self.command, self.has_failed = None, failed
 
     def request(self) -> list[tuple[int, bytes]]:
         """The extras of the next empty packet, if one is due."""
         if self.receipt is not None:
             digest = self.digest[: RECEIPT_AND_DIGEST_BYTES - len(self.receipt)]
-            return [(RECEIPT, self.receipt)] + [(DIGEST, digest)] * bool(digest)
+            kind = DIGEST_OF_A_FAILURE if self.has_failed else DIGEST
+            return [(RECEIPT, self.receipt)] + [(kind, digest)] * bool(digest)
         if self.is_waiting and self.command is None:
             return [(FETCH, len(self._envelope).to_bytes(2, "big")), (FILLER, bytes(FILLER_BYTES))]
         return []
@@ -146,7 +148,7 @@ class Inbox:
         return True
 
     def _take(self, command: Command | None) -> Outcome:
-        self.digest = b""
+        self.digest, self.has_failed = b"", False
         if command is None:
             return Outcome.UNTRUSTED
         if command.id in self.finished:

@@ -19,6 +19,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("credentials", type=argparse.FileType(), help="as `wrenfield enroll` wrote them")
     parser.add_argument("address", nargs="+", help="the group's HOST:PORT, and any further ones")
+    parser.add_argument("--fail", action="store_true", help="say that each has failed")
     arguments = parser.parse_args()
 
     inbox = Inbox(is_waiting=True)
@@ -37,7 +38,7 @@ def main() -> None:
                 link.send(reply, vehicle.way)
         if command := inbox.command:
             print(f"{command.sender}: {command.payload.decode(errors='replace')}", flush=True)
-            inbox.finish(b"printed")
+            inbox.finish(b"printed", failed=arguments.fail)
             progressed = now
 
 

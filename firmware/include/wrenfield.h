@@ -263,6 +263,9 @@ bool wrenfield_next_command(const wrenfield_vehicle *vehicle, wrenfield_command 
 /* Stores a result of up to WRENFIELD_MAX_RESULT_BYTES, for the group to save. Then call wrenfield_poll_transmit. */
 wrenfield_status wrenfield_finish_command(wrenfield_vehicle *vehicle, const uint8_t *result, size_t length);
 
+/* The same, but the command's sender is told that it failed. It is not given again. */
+wrenfield_status wrenfield_fail_command(wrenfield_vehicle *vehicle, const uint8_t *result, size_t length);
+
 /* Asks whether a command waits, for 86 bytes. A vehicle that is reporting need not, since its acks say so. */
 void wrenfield_check_for_commands(wrenfield_vehicle *vehicle);
 

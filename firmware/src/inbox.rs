@@ -93,6 +93,30 @@ pub unsafe extern "C" fn wrenfield_finish_command(
     result: *const u8,
     length: usize,
 ) -> Status {
+    // SAFETY: the caller has promised it.
+    unsafe { end_command(vehicle, result, length, false) }
+}
+
+/// # Safety
+/// `result` must point to `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wrenfield_fail_command(
+    vehicle: &mut Vehicle,
+    result: *const u8,
+    length: usize,
+) -> Status {
+    // SAFETY: the caller has promised it.
+    unsafe { end_command(vehicle, result, length, true) }
+}
+
+/// # Safety
+/// `result` must point to `length` bytes.
+unsafe fn end_command(
+    vehicle: &mut Vehicle,
+    result: *const u8,
+    length: usize,
+    has_failed: bool,
+) -> Status {
     // It may be part of the command's own payload, which is in the inbox.
     let mut copy = [0; vehicle::MAX_RESULT_BYTES];
     let Some(copy) = copy.get_mut(..length) else {
@@ -100,7 +124,8 @@ pub unsafe extern "C" fn wrenfield_finish_command(
     };
     // SAFETY: the caller has promised it.
     copy.copy_from_slice(unsafe { slice_at(result, length) });
-    match vehicle.inbox.get_mut().map(|it| it.finish(copy)) {
+    let end = if has_failed { Inbox::fail } else { Inbox::finish };
+    match vehicle.inbox.get_mut().map(|it| end(it, copy)) {
         Some(Ok(())) => Status::Ok,
         Some(Err(FinishError::Storage(error))) => error.into(),
         Some(Err(FinishError::Length(_))) => Status::BadLength,

@@ -401,11 +401,96 @@ paths:
       description: |
         Call it with no cursor, and then with each cursor in each answer's `next`. A shard's feed is at its end for now when `next` is
         the cursor that was given. Call it with no cursor now and then, for the shards of new sites.
+        A gateway is shown only its own vehicles, without results, and a mailbox's next command stands for any other of its that changed.
         After a restore or an unsafe recovery, a cursor begins again. It is refused with `ForeignCursor` if its shard came from a split that was lost,
         or if it names no history, as those of 0.3.0 do not. Then drop your cursors, and call with none. A caller that sends `wrenfield-timeout-ms`, but neither `user-agent`
         nor `wrenfield-group-version`, is taken for 0.3.0's client, and gets that release's cursors, which a group that has had a loss refuses.
       parameters: [{ name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }]
       responses: *commands
+
+  /v1/commands/{id}/totals:
+    get:
+      operationId: commandTotals
+      summary: Count one command's vehicles by state, over the whole fleet
+      description: A sender is told only of its own. It needs group version 4, and an answer from every shard.
+      parameters: [{ name: id, in: path, required: true, schema: { $ref: "#/components/schemas/CommandId" } }]
+      responses:
+        "200":
+          description: The states that any vehicle has. There are none for an unknown command.
+          content: { application/json: { schema: { type: object, required: [states], properties: { states: { type: object, additionalProperties: { type: integer, format: int64, minimum: 1 } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/commands/relay:
+    post:
+      operationId: relayCommands
+      summary: As a gateway, fetch and finish the commands of the vehicles that were given to it
+      description: It is safe to repeat, at any server. It needs group version 4. `docs/gateway.md` is the guide.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [vehicles]
+              additionalProperties: false
+              properties:
+                vehicles:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    description: A session may come once, with `fetch`, a `receipt`, or both.
+                    required: [session]
+                    additionalProperties: false
+                    properties:
+                      session: { $ref: "#/components/schemas/Session" }
+                      fetch: { type: boolean, description: "Asks for the next command, which can then no longer be cancelled." }
+                      receipt:
+                        type: object
+                        description: It is saved first.
+                        required: [id, outcome]
+                        additionalProperties: false
+                        properties:
+                          id: { $ref: "#/components/schemas/CommandId" }
+                          outcome: { enum: [received, done, failed, untrusted, repeat, too_old, expired] }
+                          result: { type: string, contentEncoding: base64, description: "Up to 192 bytes, with `done` or `failed`." }
+                          digest: { type: string, contentEncoding: base64, description: "As it was fetched. After a restore, it tells the command from another that has its id." }
+      responses:
+        "200":
+          description: Each vehicle that is not in `refused` has its receipt on three servers in two sites.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [commands, refused]
+                properties:
+                  commands:
+                    type: array
+                    items:
+                      type: object
+                      required: [session, name, id, issued_ms, expires_ms, setting, payload, sender, digest, envelope]
+                      properties:
+                        session: { $ref: "#/components/schemas/Session" }
+                        name: { $ref: "#/components/schemas/Name" }
+                        id: { $ref: "#/components/schemas/CommandId" }
+                        issued_ms: { $ref: "#/components/schemas/Time" }
+                        expires_ms: { $ref: "#/components/schemas/Time" }
+                        setting: { type: string }
+                        payload: { type: string, contentEncoding: base64 }
+                        sender: { type: string }
+                        digest: { type: string, contentEncoding: base64 }
+                        envelope: { type: string, contentEncoding: base64, description: "The command with its signatures, as in `docs/commands.md`. The other fields are the server's reading of it." }
+                  refused:
+                    type: array
+                    items:
+                      type: object
+                      required: [session, reason, error]
+                      properties:
+                        session: { $ref: "#/components/schemas/Session" }
+                        reason: { enum: [not_given, vehicle_revoked, no_such_command, no_room] }
+                        error: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
 
   /v1/sessions/{session}/commands:
     get:
@@ -734,6 +819,7 @@ paths:
                       next: { type: integer, format: int64, minimum: 0, description: The sequence number of its first report. }
                       hash: { $ref: "#/components/schemas/RunningHash" }
                       reports: { type: array, maxItems: 255, items: { type: string, contentEncoding: base64, description: "1 to 1,024 bytes." } }
+                      made_ms: { type: array, maxItems: 255, items: { type: [integer, "null"], format: int64, minimum: 1000000000000, maximum: 9999999999999 }, description: "When each report was made, or null. It is no part of the hash. It needs group version 4." }
       responses:
         "200":
           description: Every part is saved or claimed.
@@ -1144,6 +1230,8 @@ components:
       type: object
       required: [commands, refused]
       properties:
+        never_fetched: { type: array, items: { $ref: "#/components/schemas/Session" }, description: "The vehicles whose commands are pending, but whose gateway has never asked for any. It is left out if empty." }
+        making_room: { type: boolean, description: "A shard that gave `no_room` is due to split. Send the same command again in a minute or so. It is left out if false." }
         results_missed: { type: boolean, description: "Of the feed: a result that came after the cursor has been forgotten. It is left out if false." }
         last_missed: { type: string, description: "With `results_missed`, the place that the feed had reached when it last forgot such a result. A new reader has missed nothing unless the hex number at its end is greater than in its first `now`." }
         unsure_since_ms: { $ref: "#/components/schemas/Time", description: "Of a status: one of the mailboxes may have lost or forgotten commands, and would take one for new if it were signed anew. This is when the loss began, or else the date of the last command that a crowded mailbox forgot." }
@@ -1160,11 +1248,11 @@ components:
               setting: { type: string }
               issued_ms: { $ref: "#/components/schemas/Time" }
               expires_ms: { $ref: "#/components/schemas/Time" }
-              state: { enum: [queued, held, offered, received, done, rejected, cancelled, replaced, expired, revoked, abandoned] }
+              state: { enum: [queued, held, offered, received, done, rejected, cancelled, replaced, expired, revoked, abandoned, failed] }
               changed_ms: { $ref: "#/components/schemas/Time" }
               may_have_arrived: { type: boolean, description: "It has been offered, or may have been before a restore." }
-              receipt: { enum: [received, done, untrusted, repeat, too_old, expired], description: The vehicle's last word. }
-              result: { type: string, contentEncoding: base64, description: "Up to 192 bytes, once it is done, unless they have been erased." }
+              receipt: { enum: [received, done, failed, untrusted, repeat, too_old, expired], description: The vehicle's last word. }
+              result: { type: string, contentEncoding: base64, description: "Up to 192 bytes, once it is done or has failed, unless they have been erased." }
         refused:
           type: array
           description: The vehicles for which the call failed.
@@ -1173,7 +1261,7 @@ components:
             required: [session, reason, error]
             properties:
               session: { $ref: "#/components/schemas/Session" }
-              reason: { enum: [unknown_vehicle, vehicle_revoked, mailbox_full, no_room, id_taken, expired, too_far_ahead, too_old, sender_revoked, no_such_command, may_have_arrived, has_a_gateway] }
+              reason: { enum: [unknown_vehicle, vehicle_revoked, mailbox_full, no_room, id_taken, expired, too_far_ahead, too_old, sender_revoked, no_such_command, may_have_arrived] }
               error: { type: string }
         next: { type: array, items: { type: string }, description: Only in the feed. }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }

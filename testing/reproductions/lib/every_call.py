@@ -65,6 +65,7 @@ def about_vehicles(group, name, sessions, shard, cursors):
     """`sessions` has one for each of VANS, and `cursors` one for each kind of list."""
     van, key = sessions["read"], os.urandom(31).hex() + "00"
     selection = {"id": "0" * 32, "vehicles": [van]}
+    errand = {"session": sessions["bridged"], "fetch": True}
     part = {"session": sessions["bridged"], "next": 0, "hash": "0" * 32, "reports": ["aGk="]}
     return [
         Call("GET /v1/vehicles/{name}", name),
@@ -82,6 +83,8 @@ def about_vehicles(group, name, sessions, shard, cursors):
         ),
         Call("GET /v1/commands/feed", query=f"?cursor={cursors['commands']}"),
         Call("GET /v1/sessions/{session}/commands", van),
+        Call("GET /v1/commands/{id}/totals", "0" * 32),
+        Call("POST /v1/commands/relay", body={"vehicles": [errand]}, role="gateway"),
         Call("POST /v1/batches", body={"writer": 1, "parts": [part]}, role="gateway"),
         Call(
             "POST /v1/replacements",

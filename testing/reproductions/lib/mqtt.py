@@ -5,6 +5,7 @@ import getpass
 import shutil
 import socket
 import subprocess as sp
+import threading
 import time
 from pathlib import Path
 
@@ -38,6 +39,8 @@ class Broker:
     def start(self):
         self.process = run(self.command, stderr=sp.PIPE, text=True)
         next(line for line in self.process.stderr if "running" in line)
+        # It logs each connection, and would stop once the pipe was full.
+        threading.Thread(target=self.process.stderr.read, daemon=True).start()
         self.link = socket.create_connection((self.host, PORT))
         self.ask(0x10, b"\0\4MQTT\4\2\0\0\0\0")
 
@@ -49,12 +52,25 @@ class Broker:
     def publish(self, topic, text):
         self.ask(0x32, bytes([0, len(topic.encode())]) + topic.encode() + b"\0\1" + text.encode())
 
+    def retained(self, topic):
+        """What a new subscriber is given. Mosquitto sends that before it answers a later ping."""
+        with socket.create_connection((self.host, PORT)) as link, link.makefile("rb") as stream:
+            subscribe = bytes([0x82, len(topic) + 5, 0, 1, 0, len(topic)]) + topic.encode() + b"\0"
+            link.sendall(b"\x10\x0c\0\4MQTT\4\2\0\0\0\0" + subscribe + b"\xc0\0")
+            payload = b""
+            while (kind := stream.read(1)[0]) != 0xD0:
+                length = stream.read(1)[0]
+                body = stream.read(length if length < 128 else length - 128 + 128 * stream.read(1)[0])
+                payload = body[2 + len(topic) :] if kind == 0x31 else payload
+            return payload
+
     def bridge(self, topic="fleet/+/reports", *more):
         """Returns once it has subscribed."""
         options = "--broker", f"{self.host}:{PORT}", "--topic", topic, "--rejects", self.rejects
         options += "--credentials", f"{self.group.dir}/credentials/depot.gateway"
         bridge = run(self.group.command("bridge", "mqtt", *options, *more), stderr=sp.PIPE, text=True)
-        next(line for line in bridge.stderr if "subscribed" in line)
+        for _ in range(1 + ("--results" in more)):
+            next(line for line in bridge.stderr if "subscribed" in line)
         return bridge
 
     def await_reports(self, name, last):

@@ -1,5 +1,6 @@
 """A tracker with the C library finishes a command, and is switched off before it sends the result. One bit of the
-inbox's newest record then goes wrong. The command must never be handed over again. --control leaves the flash sound."""
+inbox's newest record then goes wrong. The command must never be handed over again. --control leaves the flash sound.
+With --fails it says that the command failed, which its sender must be told."""
 
 import ctypes as C
 import sys
@@ -9,7 +10,8 @@ from group import Group, need, verdict
 from tracker import ERASE, MOVE, SIZE, U64, L, P, Platform, Tracker
 
 SECTOR = 4096
-L.wrenfield_finish_command.argtypes = [P, C.c_char_p, SIZE]
+finish = L.wrenfield_fail_command if "--fails" in sys.argv else L.wrenfield_finish_command
+finish.argtypes = [P, C.c_char_p, SIZE]
 L.wrenfield_next_command.restype = L.wrenfield_inbox_is_idle.restype = C.c_bool
 flash, erased = bytearray(b"\xff" * 3 * SECTOR), []
 
@@ -57,9 +59,10 @@ group.must("command", "send", "van", "--payload", "unlock")
 van = Tracker(f"{group.dir}/vehicles/van/credentials.json", group.addresses(1)[0])
 platform = Platform(None, van.platform.random, read, write, erase, SECTOR, 3, 8)
 need(boots_and_gets_a_command(), "no command came")
-need(L.wrenfield_finish_command(van.vehicle, b"done", 4) == 0, "it cannot finish")
+need(finish(van.vehicle, b"done", 4) == 0, "it cannot finish")
 
 if "--control" not in sys.argv:
     flash[erased[-1] + 2000] ^= 1
 is_repeated = boots_and_gets_a_command()
-verdict(is_repeated, f"the finished command was handed over again: {is_repeated}")
+is_failure_lost = "--fails" in sys.argv and "failed: done" not in group.must("command", "status", "van")
+verdict(is_repeated or is_failure_lost, f"handed over again: {is_repeated}; failure lost: {is_failure_lost}")

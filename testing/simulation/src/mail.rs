@@ -495,7 +495,11 @@ impl World {
         let mut unread = Vec::from_iter(std::mem::take(cursors));
         while let Some(cursor) = unread.pop() {
             let only_from = None;
-            let page = self.call_mailboxes(mail::Request::Follow { cursor, only_from });
+            let page = self.call_mailboxes(mail::Request::Follow {
+                cursor,
+                only_from,
+                gateway: None,
+            });
             let post = self.post();
             for Outcome {
                 session, commands, ..

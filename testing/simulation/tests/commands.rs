@@ -1041,7 +1041,11 @@ fn a_restore_casts_no_doubt_on_a_cancel_that_it_kept() {
 fn follow(world: &mut World, after: u64, only_from: Option<&str>) -> mail::Answer {
     let (shard, only_from) = (world.shard_of(0), only_from.map(Into::into));
     let cursor = mail::Cursor::new(shard, after);
-    world.call_mailboxes(mail::Request::Follow { cursor, only_from })
+    world.call_mailboxes(mail::Request::Follow {
+        cursor,
+        only_from,
+        gateway: None,
+    })
 }
 
 /// Bugs 1442, 1762 and 1765.

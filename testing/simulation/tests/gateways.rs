@@ -97,6 +97,7 @@ impl Van {
         reports: u64,
     ) -> PartOutcome {
         let part = GatewayPart {
+            made: Vec::new(),
             writer,
             session: self.session,
             key: Fingerprint::of(self.session, key),

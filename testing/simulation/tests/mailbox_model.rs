@@ -205,9 +205,11 @@ impl Model {
     fn read_the_feed(&mut self) {
         let cursor = Cursor::new(self.world.shard_of(0), self.read_to);
         let only_from = self.rng.random_bool(0.5).then(|| "dispatch".into());
-        let page = self
-            .world
-            .call_mailboxes(mail::Request::Follow { cursor, only_from });
+        let page = self.world.call_mailboxes(mail::Request::Follow {
+            gateway: None,
+            cursor,
+            only_from,
+        });
         let commands = page.outcomes.iter().flat_map(|it| &it.commands);
         let results = commands.filter(|it| it.progress.result.is_some());
         self.accounted_for.extend(results.map(|it| it.heading.id));

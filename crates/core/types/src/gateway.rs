@@ -1,9 +1,10 @@
 //! What a gateway asks a shard to save, and what becomes of it.
 
 use bytes::Bytes;
-use directory::since_v4;
+use directory::{since_v4, since_v4_1};
+use keys::WallTime;
 use serde::{Deserialize, Serialize};
-use wire::{Fingerprint, MAX_REPORT_BYTES, Position, SessionId};
+use wire::{Fingerprint, MAX_REPORT_BYTES, Making, Position, SessionId};
 
 /// The parts of a gateway's batch that are for one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub struct GatewayPart {
     /// A session takes nothing from a lower number than it has seen.
     #[serde(with = "since_v4")]
     pub writer: Writer,
+    /// When each of `reports` was made, if the gateway says that of any.
+    #[serde(with = "since_v4_1")]
+    pub made: Vec<Option<WallTime>>,
 }
 
 /// Which of a gateway's processes a part is from.
@@ -63,6 +67,19 @@ impl GatewayPart {
         hash: [0; 16],
     };
 
+    /// The dates of 13 digits, from 2001 on. Any other is in the wrong unit, or from a clock that was never set.
+    pub const DATES_MS: std::ops::Range<u64> = 1_000_000_000_000..10_000_000_000_000;
+
+    /// Of its `nth` report, if that is saved at `date`. No report is made after it arrives, whatever a phone's clock says.
+    pub fn making(&self, nth: usize, date: WallTime) -> Making {
+        let made = self.made.get(nth).copied().flatten().unwrap_or(date);
+        let age_s = date.0.saturating_sub(made.0).saturating_add(500) / 1000;
+        Making {
+            age_s: age_s.min(Making::MAX_AGE_S.into()) as u32,
+            overtaken_by: 0,
+        }
+    }
+
     /// Whether it expects [`Self::CLAIM`].
     pub fn is_a_claim(&self) -> bool {
         self.expected == Some(Self::CLAIM)
@@ -78,6 +95,14 @@ impl GatewayPart {
             ))
         } else if self.reports.len() > Self::MAX_REPORTS {
             Some(format!("a part has at most {} reports", Self::MAX_REPORTS))
+        } else if ![0, self.reports.len()].contains(&self.made.len()) {
+            Some("`made_ms` needs a date or a null for each of its reports".into())
+        } else if let Some(WallTime(bad)) =
+            (self.made.iter().flatten()).find(|it| !Self::DATES_MS.contains(&it.0))
+        {
+            Some(format!(
+                "`made_ms` is in milliseconds since 1970, and so has 13 digits, but one is {bad}; give null for an unknown date"
+            ))
         } else if self.writer == Writer::Wanted && self.expected.is_some() {
             Some("it has no `writer`; a part with only a session is given one".into())
         } else {

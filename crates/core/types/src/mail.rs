@@ -1,6 +1,6 @@
 //! Commands to vehicles, and the mailboxes in which they wait. `docs/commands.md` is the guide.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{collections::BTreeMap, fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use directory::{Bucket, Directory, GroupVersion};
@@ -10,6 +10,11 @@ use wire::{CommandId, CommandSignature, Handled, RootPublic, SessionId, ShardId}
 
 /// How many commands may wait for one vehicle.
 pub const MAX_PENDING: usize = 16;
+/// Beyond [`MAX_PENDING`] and up to this, a mailbox takes one from each sender that has none waiting there.
+pub const MAX_PENDING_OF_ALL: usize = 24;
+/// What a shard's mailboxes may take before it refuses commands. All of them are in each checkpoint, and a peer takes
+/// none whose state is over 48 MiB. It is room for a pending command to each of 120,000 vehicles.
+pub const MAX_BYTES: u64 = 32 << 20;
 /// How many vehicles one call may name.
 pub const MAX_VEHICLES_IN_A_CALL: usize = 1000;
 /// The furthest that an expiry may be from the group's date.
@@ -40,7 +45,94 @@ pub enum Request {
         cursor: Cursor,
         /// As above.
         only_from: Option<String>,
+        /// Gives only this gateway's vehicles, each with the command that it is to fetch next, and no results.
+        #[serde(with = "directory::since_v4_1")]
+        gateway: Option<String>,
     },
+    /// Does for a gateway what its vehicles would ask themselves.
+    Relay {
+        /// Without its role.
+        #[serde(serialize_with = "directory::since_v4::variant")]
+        gateway: String,
+        /// No two are for the same vehicle.
+        errands: Vec<Errand>,
+    },
+}
+
+/// What a gateway asks of one mailbox.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Errand {
+    /// Whose it is.
+    pub session: SessionId,
+    /// It is saved first.
+    pub receipt: Option<RelayedReceipt>,
+    /// Offers the next command, if one waits.
+    pub fetch: bool,
+}
+
+/// A [`wire::Receipt`] that owns its bytes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RelayedReceipt {
+    /// The command's.
+    pub id: CommandId,
+    /// How far it has got.
+    pub handled: Handled,
+    /// Empty unless it is finished.
+    pub result: Bytes,
+    /// See [`wire::Receipt::digest_of`].
+    pub digest: Option<[u8; 8]>,
+}
+
+/// The result may be as private as a report.
+impl fmt::Debug for RelayedReceipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Receipt({} {:?})", self.id, self.handled)
+    }
+}
+
+/// A command that a gateway has fetched.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Fetched {
+    /// Whose it is.
+    pub session: SessionId,
+    /// What the vehicle was enrolled as.
+    pub name: Option<String>,
+    /// A [`wire::Envelope`].
+    pub envelope: Bytes,
+}
+
+/// So may the payload.
+impl fmt::Debug for Fetched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Fetched({})", self.session)
+    }
+}
+
+/// For how many vehicles a command is in each state.
+pub type Counts = BTreeMap<State, u64>;
+
+/// What one shard knows of one command.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardCounts {
+    /// Of those that its mailboxes have.
+    pub kept: Counts,
+    /// Of those that a sender sent, and that the shard of a bucket forgot. Both children of a shard have its counts.
+    pub forgotten: Vec<((String, Bucket), Counts)>,
+}
+
+impl ShardCounts {
+    /// The counts for the whole fleet, given those of all its open shards.
+    pub fn sum(shards: Vec<Self>) -> Counts {
+        let (mut total, mut seen) = (Counts::new(), std::collections::HashSet::new());
+        for Self { kept, forgotten } in shards {
+            let new = forgotten.into_iter().filter(|it| seen.insert(it.0.clone()));
+            for (state, count) in kept.into_iter().chain(new.flat_map(|it| it.1)) {
+                let sum = total.entry(state).or_default();
+                *sum = sum.saturating_add(count);
+            }
+        }
+        total
+    }
 }
 
 impl Request {
@@ -50,6 +142,7 @@ impl Request {
             Self::Send(sending) => sending.vehicles.iter().map(|it| it.0).collect(),
             Self::Act { vehicles, .. } => vehicles.clone(),
             Self::Follow { .. } => Vec::new(),
+            Self::Relay { errands, .. } => errands.iter().map(|it| it.session).collect(),
         }
     }
 
@@ -178,11 +271,13 @@ pub enum State {
     Revoked,
     /// It is no longer offered, but it has been, so the vehicle may yet say that it is done.
     Abandoned,
+    /// The application has finished it, and says that it failed. A mailbox stores it as `Done`, with that receipt.
+    Failed,
 }
 
 impl State {
     /// In order.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Queued,
         Self::Held,
         Self::Offered,
@@ -194,6 +289,7 @@ impl State {
         Self::Expired,
         Self::Revoked,
         Self::Abandoned,
+        Self::Failed,
     ];
 
     /// Whether more is expected to become of the command.
@@ -233,6 +329,16 @@ pub struct Progress {
     pub result: Option<Bytes>,
 }
 
+impl Progress {
+    /// Its state as callers see it.
+    pub fn outward_state(&self) -> State {
+        match (self.state, self.handled) {
+            (State::Done, Some(Handled::Failed)) => State::Failed,
+            (state, _) => state,
+        }
+    }
+}
+
 /// Why a call did not do what it asked for one vehicle.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
@@ -251,7 +357,9 @@ pub enum Refused {
     )]
     MailboxFull,
     /// The shard's mailboxes, or its disks, are full.
-    #[error("its shard has no room for more commands; wait for some to finish, or split the shard")]
+    #[error(
+        "its shard has no room for more commands; wait for some to finish or for the shard to split, or cancel some"
+    )]
     NoRoom,
     /// The id is in use for another payload, setting or sender.
     #[error("its mailbox has another command with that id; use a new key for each command")]
@@ -280,9 +388,9 @@ pub enum Refused {
     /// So it cannot be cancelled.
     #[error("the command may have reached the vehicle already")]
     MayHaveArrived,
-    /// Nothing could fetch the command. Group version 4 adds this.
-    #[error("a gateway writes for the vehicle, so it cannot fetch commands")]
-    HasAGateway,
+    /// Only a gateway is told this, so it needs group version 4.
+    #[error("the vehicle has not been given to this gateway")]
+    NotGiven,
 }
 
 /// What a call found or did in one mailbox.
@@ -310,6 +418,15 @@ pub struct Answer {
     /// signed anew. This is when the loss began, or else the date of the last command that a crowded mailbox forgot.
     #[serde(with = "directory::since_v4::hint")]
     pub unsure_since: Option<WallTime>,
+    /// For [`Request::Relay`]: the commands that are now offered.
+    #[serde(with = "directory::since_v4_1")]
+    pub fetched: Vec<Fetched>,
+    /// The vehicles that have a pending command among `outcomes`, and a gateway that has never asked their shard for any.
+    #[serde(with = "directory::since_v4_1")]
+    pub never_fetched: Vec<SessionId>,
+    /// A shard that had [no room](Refused::NoRoom) is due to split, and so to make some.
+    #[serde(with = "directory::since_v4_1")]
+    pub is_making_room: bool,
 }
 
 /// A place among the changes to one shard's mailboxes.

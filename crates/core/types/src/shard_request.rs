@@ -25,6 +25,14 @@ pub enum ShardRequest {
         /// None marks the end of the list.
         endings: Vec<Ending>,
     },
+    /// How far one command has got with all the shard's vehicles.
+    CountCommand {
+        /// The command's.
+        #[serde(serialize_with = "since_v4::variant")]
+        id: wire::CommandId,
+        /// Passes over other senders' commands.
+        only_from: Option<String>,
+    },
 }
 
 /// It is given only once all that it tells of has committed.
@@ -38,6 +46,8 @@ pub enum ShardAnswer {
     Ending(#[serde(serialize_with = "since_v4::variant")] Box<Ending>),
     /// For [`ShardRequest::RepeatEndings`]: whether that is done, or must be asked again.
     Repeated(#[serde(serialize_with = "since_v4::variant")] bool),
+    /// For [`ShardRequest::CountCommand`].
+    Counts(#[serde(serialize_with = "since_v4::variant")] crate::mail::ShardCounts),
 }
 
 impl ShardRequest {
@@ -45,6 +55,7 @@ impl ShardRequest {
     pub fn needs(&self) -> GroupVersion {
         match self {
             Self::EndingOf(_) | Self::RepeatEndings { .. } => GroupVersion::V4,
+            Self::CountCommand { .. } => GroupVersion::V4,
             _ => GroupVersion::V3,
         }
     }

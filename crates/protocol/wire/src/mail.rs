@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! in an ack:          extra 16 { waiting 1 }
-//! in an empty packet: extra 17 { offset 2 }, extra 18 { id 16 | outcome 1 | result } with extra 19 { digest 8 }, or both
+//! in an empty packet: extra 17 { offset 2 }, extra 18 { id 16 | outcome 1 | result } with extra 19 or 20 { digest 8 }, or both
 //! its reply:          kind 1 | packet number 2 | nonce 12 | sealed { waiting 1 | label 8 | total 2 | offset 2 | bytes } | tag 16
 //! ```
 //!
@@ -25,6 +25,9 @@ const WAITING: u8 = 16;
 const FETCH: u8 = 17;
 const RECEIPT: u8 = 18;
 const DIGEST: u8 = 19;
+/// Takes the place of [`DIGEST`] for a command that has failed. So the receipt is no longer, and a server that does not
+/// know of failures reads it as done.
+const DIGEST_OF_A_FAILURE: u8 = 20;
 /// Beside the longest result, the narrowest path has room for only this much of a receipt's digest.
 const MIN_DIGEST_BYTES: usize = 4;
 
@@ -80,9 +83,16 @@ pub enum Handled {
     TooOld = 5,
     /// By the vehicle's own clock.
     Expired = 6,
+    /// The application has finished it, and says that it failed. No packet has this number: it is sent as `Done`, with a mark.
+    Failed = 7,
 }
 
 impl Handled {
+    /// Whether the application has finished the command, and so has given a result.
+    pub fn is_finished(self) -> bool {
+        matches!(self, Self::Done | Self::Failed)
+    }
+
     /// `None` for a number that this version does not define.
     pub fn numbered(number: u8) -> Option<Self> {
         use Handled::{Done, Expired, Received, Repeat, TooOld, Untrusted};
@@ -133,7 +143,7 @@ pub struct MailRequest<'a> {
 impl<'a> MailRequest<'a> {
     /// `None` if the extras ask nothing of the mailbox, or have a receipt that cannot be read.
     pub fn in_extras(extras: Extras<'a>) -> Option<Self> {
-        let (mut found, mut digest) = (None, &[][..]);
+        let (mut found, mut digest, mut has_failed) = (None, &[][..], false);
         for Extra { kind, value } in extras {
             let mut fields = Reader(value);
             match kind {
@@ -146,12 +156,20 @@ impl<'a> MailRequest<'a> {
                         digest: &[],
                     })
                 }
-                DIGEST if (MIN_DIGEST_BYTES..=8).contains(&value.len()) => digest = value,
+                DIGEST | DIGEST_OF_A_FAILURE => {
+                    has_failed |= kind == DIGEST_OF_A_FAILURE;
+                    if (MIN_DIGEST_BYTES..=8).contains(&value.len()) {
+                        digest = value;
+                    }
+                }
                 _ => {}
             }
         }
         if let Some(receipt) = found.as_mut().and_then(|it| it.receipt.as_mut()) {
             receipt.digest = digest;
+            if has_failed && receipt.handled == Handled::Done {
+                receipt.handled = Handled::Failed;
+            }
         }
         found
     }
@@ -170,7 +188,10 @@ impl<'a> MailRequest<'a> {
         let receipt = self.receipt.map(|it| {
             let value = &mut buffer[..17 + it.result.len()];
             value[..16].copy_from_slice(&it.id.0);
-            value[16] = it.handled as u8;
+            value[16] = match it.handled {
+                Handled::Failed => Handled::Done as u8,
+                other => other as u8,
+            };
             value[17..].copy_from_slice(it.result);
             let kind = RECEIPT;
             Extra { kind, value }
@@ -183,11 +204,15 @@ impl<'a> MailRequest<'a> {
         let others = fetch.into_iter().chain(receipt);
         let used: usize = others.clone().map(|it| 2 + it.value.len()).sum();
         let room = MAX_EXTRAS_BYTES.saturating_sub(used + 2);
-        let digest = self.receipt.map(|it| Extra {
-            kind: DIGEST,
-            value: &it.digest[..it.digest.len().min(room)],
+        let digest = self.receipt.and_then(|it| {
+            let value = Some(&it.digest[..it.digest.len().min(room)]);
+            let value = value.filter(|it| it.len() >= MIN_DIGEST_BYTES);
+            let (kind, value) = match it.handled {
+                Handled::Failed => (DIGEST_OF_A_FAILURE, value.unwrap_or_default()),
+                _ => (DIGEST, value?),
+            };
+            Some(Extra { kind, value })
         });
-        let digest = digest.filter(|it| it.value.len() >= MIN_DIGEST_BYTES);
         ExtrasBuf::new(others.chain(digest)).expect("the longest fit")
     }
 }
@@ -297,5 +322,33 @@ impl<'a> SealedMail<'a> {
             }),
         };
         Ok(MailReply { waiting, piece })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_of_any_length_is_read_as_one_and_as_done_by_a_server_that_lacks_its_mark() {
+        for (length, fetch) in [(0, None), (192, None), (192, Some(0))] {
+            let receipt = Receipt {
+                id: CommandId([7; 16]),
+                handled: Handled::Failed,
+                result: &[1; MAX_RESULT_BYTES][..length],
+                digest: &[2; 8],
+            };
+            let receipt = Some(receipt);
+            let sent = MailRequest { receipt, fetch }.to_extras();
+            let known = sent.iter().filter(|it| it.kind < DIGEST);
+            let known = ExtrasBuf::new(known).unwrap();
+            for (extras, handled) in [(&sent, Handled::Failed), (&known, Handled::Done)] {
+                let read = MailRequest::in_extras(extras.iter())
+                    .unwrap()
+                    .receipt
+                    .unwrap();
+                assert_eq!((read.handled, read.result.len()), (handled, length));
+            }
+        }
     }
 }

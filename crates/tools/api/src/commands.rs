@@ -8,7 +8,8 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use types::mail;
 pub use types::mail::{
-    Action, Cursor, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Reading, Refused, State, Totals,
+    Action, Counts, Cursor, MAX_BYTES, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Reading, Refused, State,
+    Totals,
 };
 pub use wire::{Command, CommandId, Handled};
 use wire::{CommandSignature, RootKey, SessionId};
@@ -160,6 +161,19 @@ pub struct Commands {
     /// This is when the loss began, or else the date of the last command that a crowded mailbox forgot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsure_since_ms: Option<WallTime>,
+    /// The vehicles whose commands are pending, but whose gateway has never asked for any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub never_fetched: Vec<SessionText>,
+    /// A shard that had no room is due to split. Send the same command again for the vehicles that were refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub making_room: bool,
+}
+
+/// How far one command has got with the whole fleet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommandTotals {
+    /// The number of vehicles in each state that has any.
+    pub states: Counts,
 }
 
 /// One command for one vehicle.
@@ -228,6 +242,8 @@ impl From<mail::Answer> for Commands {
             results_missed: answer.last_missed.is_some(),
             last_missed: answer.last_missed.map(CursorText),
             unsure_since_ms: answer.unsure_since,
+            never_fetched: answer.never_fetched.into_iter().map(SessionText).collect(),
+            making_room: answer.is_making_room,
             ..Self::default()
         };
         for outcome in answer.outcomes {
@@ -280,6 +296,11 @@ impl Client {
         let vehicles = vehicles.iter().copied().map(SessionText).collect();
         let selection = Selection { id, vehicles };
         self.call(self.request(Method::POST, path).json(&selection))
+    }
+
+    /// Counts one command's vehicles by state, with no need for their list.
+    pub fn command_totals(&self, id: CommandId) -> Result<CommandTotals, Error> {
+        self.call(self.request(Method::GET, &format!("commands/{id}/totals")))
     }
 
     /// All that a vehicle's mailbox has, oldest first.

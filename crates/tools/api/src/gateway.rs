@@ -16,6 +16,9 @@ pub const MAX_PARTS: usize = 4096;
 /// The most reports in one part.
 pub const MAX_REPORTS_IN_A_PART: usize = types::GatewayPart::MAX_REPORTS;
 
+/// What [`Part::made_ms`] may be.
+pub const DATES_MS: std::ops::Range<u64> = types::GatewayPart::DATES_MS;
+
 pub use keys::key_of_gateway as key_of;
 
 /// Reports for many vehicles. It is safe to repeat, at any server.
@@ -49,6 +52,9 @@ pub struct Part {
     /// In order.
     #[serde(default)]
     pub reports: Vec<Payload>,
+    /// When each of them was made, or `None` for one that is to be dated as it arrives. It may be empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub made_ms: Vec<Option<keys::WallTime>>,
 }
 
 impl Part {
@@ -66,6 +72,7 @@ impl Part {
             next: position.map(|it| it.next),
             hash: position.map(|it| RunningHash(it.hash)),
             reports,
+            made_ms: Vec::new(),
         }
     }
 }

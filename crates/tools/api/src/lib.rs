@@ -23,6 +23,7 @@ mod issuance;
 mod limiter;
 mod names;
 mod outcome;
+pub mod relay;
 mod runtime;
 mod scope;
 pub mod share;

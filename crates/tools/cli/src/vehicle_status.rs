@@ -170,7 +170,7 @@ impl VehicleStatus {
             format!("replaced {at_least}{}", text::count(count, "time"))
         });
         let gateway = (summary.has_a_gateway)
-            .then(|| "one writes for it, so it cannot fetch commands".into());
+            .then(|| "one writes for it, and must fetch its commands".into());
         let welcome = (summary.last_welcome).map(|(at, via)| self.when_and_where(at, via));
         let refusal = summary.last_refusal.map_or("none known".into(), |it| {
             let when = self.when_and_where(it.at, it.via);

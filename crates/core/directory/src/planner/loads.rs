@@ -51,6 +51,7 @@ pub struct ShardLoad {
     /// What the quieter of its children would take, of the least of its rate.
     pub lesser_half: u64,
     pub sessions: u32,
+    pub needs_room_for_mail: bool,
     /// Like a [`LoadSample`]'s, but only what has held for a long time.
     pub sites: Vec<SiteId>,
     pub has_left_home: bool,
@@ -303,6 +304,7 @@ impl Watched {
             is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
             lesser_half: usual_lesser_half.map_or(lesser_half, |it| it.min(lesser_half)),
             sessions: self.latest.sessions,
+            needs_room_for_mail: self.latest.needs_room_for_mail,
             sites: self.whereabouts.reached_for(long).collect(),
             has_left_home: self.whereabouts.has_left_home_for(long),
         }

@@ -18,4 +18,7 @@ pub struct LoadSample {
     /// All that the shard has, whether or not they report.
     #[serde(default, with = "since_v2::hint")]
     pub sessions: u32,
+    /// Commands for many vehicles have nearly filled its mailboxes.
+    #[serde(default, with = "crate::since_v4_1")]
+    pub needs_room_for_mail: bool,
 }

@@ -2,7 +2,7 @@
 //!
 //! Shards never merge, and each split is a pause. So a shard splits only if that lets another server share its work:
 //! when it takes far more than a server near its vehicles would, or when a site has more servers than replicas.
-//! It also splits before it has too many sessions, however quiet they are.
+//! It also splits before it has too many sessions, however quiet they are, and when a rollout fills its mailboxes.
 
 use std::cmp::Reverse;
 
@@ -18,6 +18,8 @@ use crate::{
 const HOT_QUARTERS: u64 = 7;
 /// Hot spots that come and go could otherwise split every shard in turn, for ever.
 const MAX_OPEN_SHARDS_A_SERVER: usize = 4;
+/// A rollout needs a shard for each 50,000 to 120,000 vehicles, however few servers they have.
+const MAX_OPEN_SHARDS_A_SERVER_FOR_MAIL: usize = 16;
 /// Three quarters of the most whose checkpoint a peer will take, if they have the longest names.
 const MAX_SESSIONS: u32 = 1_500_000;
 /// One split at a time, and one more for each this many servers.
@@ -108,15 +110,16 @@ impl Planner<'_> {
             .shards
             .values()
             .filter(|it| it.phase < Phase::Open && it.parent.is_some());
-        let room = (1 + takers / SERVERS_A_SPLIT)
-            .saturating_sub(unopened.count().div_ceil(2))
-            .min((MAX_OPEN_SHARDS_A_SERVER * takers).saturating_sub(self.rates.len()));
+        let room = (1 + takers / SERVERS_A_SPLIT).saturating_sub(unopened.count().div_ceil(2));
         let loads = observed.loads.iter().filter(|_| observed.autosplit.enabled);
         let mut candidates = Vec::from_iter(loads.filter(|(id, it)| self.may_split(**id, it)));
         // Among idle shards, the largest bucket has the most vehicles to come.
         candidates.sort_by_key(|(id, it)| (Reverse(it.rate.least), layout.shards[id].bucket.depth));
         let splits = candidates.into_iter().filter_map(|(&id, load)| {
-            self.should_split(id, load).then_some(())?;
+            let is_under = |a_server: usize| self.rates.len() < a_server * takers;
+            (is_under(MAX_OPEN_SHARDS_A_SERVER) && self.should_split(id, load)
+                || is_under(MAX_OPEN_SHARDS_A_SERVER_FOR_MAIL) && load.needs_room_for_mail)
+                .then_some(())?;
             Some((id, self.place_children(id)?))
         });
         splits.take(room).collect()

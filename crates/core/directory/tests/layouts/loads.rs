@@ -100,6 +100,7 @@ impl Group {
         let sites = self.sites.get(&id.prefix()).cloned();
         let sites = sites.unwrap_or_else(|| vec![home_of(id.prefix().root())]);
         LoadSample {
+            needs_room_for_mail: false,
             reports_per_min: self.halves(id).map(|it| (60.0 * it * noise) as u32),
             is_behind: [self.behind.contains(&id); 2],
             has_left_home: !sites.contains(&home_of(id)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{Directory, GroupVersion, LogId};
-use types::mail::{Answer, Cursor, Outcome, Reading, Request};
+use types::mail::{Answer, Reading, Request};
 use wire::SessionId;
 
 use crate::{Refusal, context::Context, messages::Call};
@@ -41,6 +41,7 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
             Request::Send(sending) => sending.vehicles.retain(|it| bucket.contains(it.0)),
             Request::Act { vehicles, .. } => vehicles.retain(|it| bucket.contains(*it)),
             Request::Follow { .. } => {}
+            Request::Relay { errands, .. } => errands.retain(|it| bucket.contains(it.session)),
         }
     }
     // A restore may have taken the group back to before its upgrade.
@@ -55,19 +56,18 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
 }
 
 #[derive(Default)]
-pub(super) struct Gathered {
-    outcomes: Vec<Outcome>,
-    next: Vec<Cursor>,
-    last_missed: Option<Cursor>,
-    unsure_since: Option<keys::WallTime>,
-}
+pub(super) struct Gathered(Answer);
 
 impl Gathered {
     pub fn add(&mut self, answer: Answer) {
-        self.outcomes.extend(answer.outcomes);
-        self.next.extend(answer.next);
-        self.last_missed = self.last_missed.max(answer.last_missed);
-        self.unsure_since = (self.unsure_since.into_iter().chain(answer.unsure_since)).min();
+        let all = &mut self.0;
+        all.outcomes.extend(answer.outcomes);
+        all.next.extend(answer.next);
+        all.fetched.extend(answer.fetched);
+        all.never_fetched.extend(answer.never_fetched);
+        all.is_making_room |= answer.is_making_room;
+        all.last_missed = all.last_missed.max(answer.last_missed);
+        all.unsure_since = (all.unsure_since.into_iter().chain(answer.unsure_since)).min();
     }
 
     /// Every call is safe to repeat, so unless all its vehicles have an answer its caller is told to try again.
@@ -77,16 +77,12 @@ impl Gathered {
         silent: Option<&LogId>,
         cx: &Context,
     ) -> Result<crate::Answer, Refusal> {
-        let Self {
-            mut outcomes,
-            next,
-            last_missed,
-            unsure_since,
-        } = self;
+        let Self(mut all) = self;
         if let Some(&log) = silent {
             return Err(Refusal::Unavailable(log));
         } else if !matches!(request, Request::Follow { .. }) {
-            let mut answered = BTreeMap::from_iter(outcomes.into_iter().map(|it| (it.session, it)));
+            let mut answered =
+                BTreeMap::from_iter(all.outcomes.drain(..).map(|it| (it.session, it)));
             let take = |session: SessionId| {
                 answered.remove(&session).ok_or_else(|| {
                     let shard = cx.layout().shard_of(session);
@@ -94,13 +90,8 @@ impl Gathered {
                 })
             };
             let vehicles = BTreeSet::from_iter(request.vehicles());
-            outcomes = vehicles.into_iter().map(take).collect::<Result<_, _>>()?;
+            all.outcomes = vehicles.into_iter().map(take).collect::<Result<_, _>>()?;
         }
-        Ok(crate::Answer::Mail(Answer {
-            outcomes,
-            next,
-            last_missed,
-            unsure_since,
-        }))
+        Ok(crate::Answer::Mail(all))
     }
 }

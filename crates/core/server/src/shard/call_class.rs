@@ -96,10 +96,13 @@ fn classify(call: &Call) -> (Subject, OnceClosed) {
         Call::Mail(request) => match request {
             Request::Send(_) | Request::Act { .. } => (VehiclesOrReaders, Redirected),
             Request::Follow { .. } => (VehiclesOrReaders, Stays),
+            // It waits for all that a vehicle's own packet would.
+            Request::Relay { .. } => (Reports, Redirected),
         },
         Call::AtShard(request) => match &**request {
             ShardRequest::EndingOf(_) => (Upkeep, Retried),
             ShardRequest::RepeatEndings { .. } => (Subject::Endings, Stays),
+            ShardRequest::CountCommand { .. } => (VehiclesOrReaders, Retried),
             ShardRequest::Gateway(_) => (Reports, Retried),
             ShardRequest::Workshop(request) => match request {
                 // A root goes on counting after it has closed.

@@ -140,6 +140,8 @@ impl Shard {
         let home = cx.layout().placement(self.log())?.home;
         let sample = LoadSample {
             sessions: self.index.as_ref().map_or(0, Index::sessions) as u32,
+            needs_room_for_mail: (self.leader.as_ref().zip(self.index.as_ref()))
+                .is_some_and(|(leader, index)| leader.needs_a_split_for_mail(index)),
             ..traffic.sample(home, cx.layout(), cx.now)?
         };
         Some((self.id, sample))

@@ -123,14 +123,23 @@ impl<S: InboxStore> Inbox<S> {
         })
     }
 
-    /// Says that the command is done, whether it succeeded or not. The group saves `result`, of up to 192 bytes.
+    /// Says that the command is done. The group saves `result`, of up to 192 bytes.
     pub fn finish(&mut self, result: &[u8]) -> Result<(), FinishError<S::Error>> {
+        self.end(result, false)
+    }
+
+    /// As [`finish`](Self::finish), but its sender is told that it `failed`. A group before version 4 says `done`.
+    pub fn fail(&mut self, result: &[u8]) -> Result<(), FinishError<S::Error>> {
+        self.end(result, true)
+    }
+
+    fn end(&mut self, result: &[u8], has_failed: bool) -> Result<(), FinishError<S::Error>> {
         if self.record.stage() != Stage::Open {
             return Err(FinishError::NoCommand);
         } else if result.len() > MAX_RESULT_BYTES {
             return Err(FinishError::Length(result.len()));
         }
-        self.record.finish(result);
+        self.record.finish(result, has_failed);
         self.enter(Stage::Done).map_err(FinishError::Storage)
     }
 
@@ -283,7 +292,7 @@ impl<S: InboxStore> Inbox<S> {
             (_, Stage::Open) => Some(receipt(self.command()?.command.id, Handled::Received, &[])),
             (_, Stage::Done) => {
                 let (id, result) = self.record.last();
-                Some(receipt(id, Handled::Done, result))
+                Some(receipt(id, self.record.last_outcome(), result))
             }
             (_, Stage::Idle) => {
                 let (receipt, fetch) = (None, (self.waiting.bytes() > 0).then_some(0));

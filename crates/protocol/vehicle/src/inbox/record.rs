@@ -32,6 +32,10 @@ const LAST_ID: usize = 64;
 const RESULT: usize = LAST_ID + 16;
 const ENTRIES: usize = RESULT + MAX_RESULT_BYTES;
 const ENVELOPE: usize = ENTRIES + REMEMBERED * ENTRY_BYTES;
+/// [`LAST_DIGEST`] again, if that command failed. Earlier releases have padding here, which they leave as it is. So it is
+/// no plain flag, which would outlive a return to one of them and mark another command.
+const FAILED_DIGEST: usize = ENVELOPE + MAX_ENVELOPE_BYTES;
+const _: () = assert!(FAILED_DIGEST + 8 + 8 <= InboxRecord::BYTES);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -109,6 +113,14 @@ impl InboxRecord {
         (self.id(LAST_ID), &self.0[result])
     }
 
+    /// How that one ended.
+    pub(super) fn last_outcome(&self) -> Handled {
+        match self.number(FAILED_DIGEST) == self.number(LAST_DIGEST) {
+            true => Handled::Failed,
+            false => Handled::Done,
+        }
+    }
+
     /// What has become of its command already. `None` if that is new.
     pub(super) fn recall(&self, envelope: &Envelope<'_>) -> Option<Handled> {
         let (command, digest) = (
@@ -125,13 +137,17 @@ impl InboxRecord {
     }
 
     /// Notes the result of the command in the envelope. A repeat does no harm.
-    pub(super) fn finish(&mut self, result: &[u8]) {
+    pub(super) fn finish(&mut self, result: &[u8], has_failed: bool) {
         let Ok(envelope) = Envelope::parse(self.envelope()) else {
             return;
         };
         let (Command { id, issued_ms, .. }, digest) = (envelope.command, envelope.receipt_digest());
         self.0[LAST_ID..RESULT].copy_from_slice(&id.0);
         self.set(LAST_DIGEST, u64::from_le_bytes(digest));
+        self.set(
+            FAILED_DIGEST,
+            u64::from(has_failed) * self.number(LAST_DIGEST),
+        );
         self.0[RESULT..][..result.len()].copy_from_slice(result);
         self.set(RESULT_LENGTH, result.len() as u64);
         if self.entries().any(|at| self.id(at) == id) {

@@ -185,6 +185,21 @@ impl Bench {
 }
 
 #[test]
+fn a_failure_outlasts_a_reboot_and_marks_no_later_command() {
+    let mut bench = Bench::new(1);
+    let [first, second] = [1, 2].map(|it| bench.sign(command(it, it.into(), b"open")));
+    assert_eq!(bench.offer(&first), Some(Handled::Received));
+    bench.inbox.fail(b"jammed").unwrap();
+    bench.reboot();
+
+    assert!(bench.inbox.command().is_none());
+    assert_eq!(bench.run(&[]), Some(Handled::Failed));
+    assert_eq!(bench.offer(&first), Some(Handled::Failed));
+    assert_eq!(bench.offer(&second), Some(Handled::Received));
+    bench.finish();
+}
+
+#[test]
 fn no_order_of_replays_has_a_command_handed_over_twice() {
     let (mut bench, mut rng) = (Bench::new(1), ChaCha8Rng::seed_from_u64(1));
     let (mut signed, mut handed_over) = (Vec::new(), HashSet::new());

@@ -41,5 +41,6 @@ expect! {
     Vec<PartOutcome>: Answer::OfShard(ShardAnswer::Parts(it)) => it,
     types::Ending: Answer::OfShard(ShardAnswer::Ending(it)) => *it,
     bool: Answer::OfShard(ShardAnswer::Repeated(it)) => it,
+    mail::ShardCounts: Answer::OfShard(ShardAnswer::Counts(it)) => it,
     mail::Answer: Answer::Mail(it) => it,
 }

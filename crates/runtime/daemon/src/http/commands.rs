@@ -1,22 +1,26 @@
-//! The calls about commands to vehicles. A sender sees and changes only its own.
+//! The calls about commands to vehicles. A sender sees and changes only its own, and a gateway only its vehicles'.
 
 use std::collections::BTreeSet;
 
 use api::{
     Identity, Problem,
-    commands::{Commands, CursorText, FeedQuery, Selection, SignedCommand},
+    commands::{CommandTotals, Commands, CursorText, FeedQuery, Selection, SignedCommand},
+    relay::{Errands, Relayed},
 };
 use axum::{
     Extension, Json,
-    extract::{DefaultBodyLimit, Query as Parameters},
+    extract::{DefaultBodyLimit, Path, Query as Parameters},
     http::{HeaderMap, StatusCode, header::USER_AGENT},
     response::IntoResponse,
     routing::{MethodRouter, get, post},
 };
+use directory::{GroupVersion, LogId};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use server::{
     Refusal, Request,
-    mail::{self, Action, Cursor, MAX_VEHICLES_IN_A_CALL, Sender, Sending},
+    mail::{self, Action, Cursor, MAX_VEHICLES_IN_A_CALL, Sender, Sending, ShardCounts},
 };
+use types::ShardRequest;
 use wire::SessionId;
 
 use super::{
@@ -27,12 +31,15 @@ use super::{
     session_path::Session,
 };
 
+/// Twice what the most vehicles take, with the longest receipts.
+const MAX_RELAY_BYTES: usize = 800 * MAX_VEHICLES_IN_A_CALL;
+const SHARDS_AT_A_TIME: usize = 16;
 /// Twice what the most vehicles take, with their signatures.
 const MAX_BODY_BYTES: usize = 400 * MAX_VEHICLES_IN_A_CALL;
 /// A signature takes about 40 µs, so other callers on this thread wait a millisecond for these.
 const VERIFIED_AT_ONCE: usize = 25;
 
-pub fn routes() -> [(&'static str, MethodRouter); 7] {
+pub fn routes() -> impl Iterator<Item = (&'static str, MethodRouter)> {
     let act = |action| post(async move |api, Json(it)| act(api, action, it).await);
     let routes = [
         ("/v1/commands", post(send)),
@@ -41,9 +48,13 @@ pub fn routes() -> [(&'static str, MethodRouter); 7] {
         ("/v1/commands/abandon", act(Action::Abandon)),
         ("/v1/commands/release", act(Action::Release)),
         ("/v1/commands/feed", get(feed)),
+        ("/v1/commands/{id}/totals", get(totals)),
         ("/v1/sessions/{session}/commands", get(mailbox)),
     ];
-    routes.map(|(path, methods)| (path, methods.layer(DefaultBodyLimit::max(MAX_BODY_BYTES))))
+    let relay = post(relay).layer(DefaultBodyLimit::max(MAX_RELAY_BYTES));
+    (routes.into_iter())
+        .map(|(path, methods)| (path, methods.layer(DefaultBodyLimit::max(MAX_BODY_BYTES))))
+        .chain([("/v1/commands/relay", relay)])
 }
 
 fn invalid(why: impl ToString) -> Failure {
@@ -54,6 +65,17 @@ fn sender_of(caller: &Caller) -> Option<String> {
     match &caller.holder.identity {
         Identity::Sender(name) => Some(name.clone()),
         _ => None,
+    }
+}
+
+/// Earlier servers would take a gateway's call for an admin's, or could not read it.
+fn gateway_of(caller: &Caller) -> Result<Option<String>, Failure> {
+    match &caller.holder.identity {
+        Identity::Gateway(_) if caller.directory()?.group_version() < GroupVersion::V4 => {
+            Err(Refusal::NotFinalised.into())
+        }
+        Identity::Gateway(name) => Ok(Some(name.clone())),
+        _ => Ok(None),
     }
 }
 
@@ -124,6 +146,56 @@ async fn act(
     ask(&caller, request).await
 }
 
+async fn relay(Extension(caller): Api, Json(Errands { vehicles }): Json<Errands>) -> Reply {
+    let Some(gateway) = gateway_of(&caller)? else {
+        let why =
+            "only a gateway fetches commands; `wrenfield credential issue gateway NAME` makes one";
+        return Err(Failure::new(StatusCode::FORBIDDEN, why));
+    };
+    check_vehicles(vehicles.iter().map(|it| it.session))?;
+    caller.subjects.are(vehicles.iter().map(|it| it.session));
+    let mut errands = Vec::new();
+    for it in vehicles {
+        let (session, fetch) = (it.session, it.fetch);
+        let receipt = match it.receipt {
+            None if !fetch => Err("give `fetch`, a `receipt`, or both"),
+            receipt => receipt.map(|it| it.check()).transpose(),
+        };
+        let receipt = receipt
+            .map_err(|why| invalid(format!("session {session}: {why}; nothing was saved")))?;
+        errands.push(mail::Errand {
+            session,
+            receipt,
+            fetch,
+        });
+    }
+    let answer: mail::Answer = caller
+        .ask(Request::Mail(mail::Request::Relay { gateway, errands }))
+        .await?;
+    let unreadable = |_| {
+        Failure::new(
+            StatusCode::BAD_GATEWAY,
+            "a shard gave an unreadable command",
+        )
+    };
+    Ok(Json(Relayed::try_from(answer).map_err(unreadable)?).into_response())
+}
+
+async fn totals(Extension(caller): Api, Path(id): Path<String>) -> Reply {
+    let (id, only_from) = (id.parse().map_err(invalid)?, sender_of(&caller));
+    let (mut shards, directory) = (routing::open_shards(&caller).await?, caller.directory()?);
+    // Its mailboxes are gone.
+    shards.retain(|it| !directory.layout.has_given_up(LogId::Shard(*it)));
+    let calls = Vec::from_iter(shards.into_iter().map(|shard| {
+        let (caller, only_from) = (caller.clone(), only_from.clone());
+        let request = Request::AtShard(shard, ShardRequest::CountCommand { id, only_from }.into());
+        async move { caller.ask::<ShardCounts>(request).await }
+    }));
+    let answers = stream::iter(calls).buffer_unordered(SHARDS_AT_A_TIME);
+    let states = ShardCounts::sum(answers.try_collect().await?);
+    Ok(Json(CommandTotals { states }).into_response())
+}
+
 async fn mailbox(Extension(caller): Api, Session(session): Session) -> Reply {
     let request = mail::Request::Act {
         action: Action::Look,
@@ -139,9 +211,14 @@ async fn feed(
     Parameters(FeedQuery { cursor }): Parameters<FeedQuery>,
     headers: HeaderMap,
 ) -> Reply {
+    let gateway = gateway_of(&caller)?;
     if let Some(CursorText(cursor)) = cursor {
         let only_from = sender_of(&caller);
-        let request = Request::Mail(mail::Request::Follow { cursor, only_from });
+        let request = Request::Mail(mail::Request::Follow {
+            cursor,
+            only_from,
+            gateway,
+        });
         let mut answer: mail::Answer = caller.try_ask(request).await?.map_err(with_a_way_on)?;
         if may_be_of_the_previous_release(&headers) {
             answer.next.iter_mut().for_each(|it| it.reading = None);

@@ -34,7 +34,8 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
             "only a gateway saves reports; `wrenfield credential issue gateway NAME` makes one";
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
     };
-    if writer.is_none() && caller.directory()?.group_version() < GroupVersion::V4 {
+    let needs_v4 = writer.is_none() || parts.iter().any(|it| !it.made_ms.is_empty());
+    if needs_v4 && caller.directory()?.group_version() < GroupVersion::V4 {
         return Err(Refusal::NotFinalised.into());
     }
     let parts = check(parts, writer.is_some(), gateway::key_of(name)).map_err(|why| {
@@ -91,6 +92,7 @@ fn check(parts: Vec<Part>, has_writer: bool, key: PublicKey) -> Result<Vec<Gatew
                      next,
                      hash,
                      reports,
+                     made_ms,
                  }| {
         let part = GatewayPart {
             session,
@@ -99,6 +101,7 @@ fn check(parts: Vec<Part>, has_writer: bool, key: PublicKey) -> Result<Vec<Gatew
                 .zip(hash)
                 .map(|(next, it)| Position { next, hash: it.0 }),
             reports: reports.into_iter().map(|it| it.0).collect(),
+            made: made_ms,
             writer: match has_writer {
                 true => Writer::OfBatch,
                 false => writer.map_or(Writer::Wanted, Writer::Issued),

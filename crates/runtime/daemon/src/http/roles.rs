@@ -59,7 +59,12 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
         (Identity::Gateway(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => {
             true
         }
-        (Identity::Gateway(_), false, "/v1/batches") => method == Method::POST,
+        (Identity::Gateway(_), false, "/v1/batches" | "/v1/commands/relay") => {
+            method == Method::POST
+        }
+        // The route sees to it that it is shown only its own vehicles.
+        (Identity::Gateway(_), true, "/v1/commands/feed") => true,
+        (Identity::Sender(_), true, "/v1/commands/{id}/totals") => true,
         _ => false,
     }
 }
@@ -84,6 +89,8 @@ pub async fn authorise(
             "a reader's or an admin's"
         } else if route == "/v1/commands" {
             "a sender's"
+        } else if route == "/v1/commands/relay" {
+            "a gateway's"
         } else {
             "an admin's"
         };

@@ -770,6 +770,7 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
         open_to(&sender),
         [
             "GET /v1/commands/feed",
+            "GET /v1/commands/{id}/totals",
             "GET /v1/directory",
             "GET /v1/health",
             "GET /v1/sessions/{session}/commands",
@@ -813,10 +814,12 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
     assert_eq!(
         open_to(&gateway),
         [
+            "GET /v1/commands/feed",
             "GET /v1/directory",
             "GET /v1/health",
             "GET /v1/vehicles/{name}",
-            "POST /v1/batches"
+            "POST /v1/batches",
+            "POST /v1/commands/relay"
         ]
     );
     assert_eq!(

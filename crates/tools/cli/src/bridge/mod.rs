@@ -1,22 +1,30 @@
 //! A gateway that takes its messages from elsewhere, and has each saved as a report.
 
+pub mod commands;
 mod connections;
 mod journal;
+mod made_at;
 pub mod mqtt;
+mod published;
 mod redeliveries;
 mod rejects;
 mod saver;
+mod trusted_root;
 
 use authority::Name;
 use bytes::Bytes;
 
-pub use self::{journal::Journal, rejects::Rejects, saver::Saver};
+pub use self::{
+    journal::Journal, made_at::MadeAt, published::Published, rejects::Rejects, saver::Saver,
+    trusted_root::TrustedRoot,
+};
 
 pub struct Message {
     /// Or why the topic gives none.
     pub vehicle: Result<Name, &'static str>,
     pub topic: String,
     pub payload: Bytes,
+    pub made: Option<api::WallTime>,
 }
 
 impl Message {

@@ -9,7 +9,7 @@ use std::{
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+        mpsc::{self, Receiver, RecvTimeoutError},
     },
     thread,
     time::Duration,
@@ -24,7 +24,7 @@ use rumqttc::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
-    Message, Saver,
+    MadeAt, Message, Saver,
     connections::Connections,
     journal::{Kept, Record},
     redeliveries::{Delivery, Verdict},
@@ -32,7 +32,7 @@ use super::{
 use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
 /// More than a broker can leave unacknowledged, so only a flood at QoS 0 ever waits for room.
-const MAX_WAITING: usize = 1 << 17;
+pub(super) const MAX_WAITING: usize = 1 << 17;
 /// The longest that MQTT allows. A message that is over our limit would end each connection, and come again on the next.
 const MAX_PACKET_BYTES: usize = (1 << 28) - 1;
 const RECONNECT_AFTER: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A filter with one `+`, which stands for the vehicle's name.
 #[derive(Clone)]
 pub struct Topic {
-    filter: String,
+    pub(super) filter: String,
     name_at: usize,
 }
 
@@ -69,6 +69,31 @@ impl Topic {
         )
     }
 
+    /// Whether some topic matches both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (mut ours, mut theirs) = (self.filter.split('/'), other.filter.split('/'));
+        loop {
+            match (ours.next(), theirs.next()) {
+                (Some("#"), _) | (_, Some("#")) | (None, None) => return true,
+                (Some(one), Some(other)) if one == other || one == "+" || other == "+" => {}
+                _ => return false,
+            }
+        }
+    }
+
+    /// One that can be published to, once it has a name.
+    pub fn parse_pattern(filter: &str) -> anyhow::Result<Self> {
+        ensure!(
+            !filter.contains('#'),
+            "it is published to, so it can have no `#`"
+        );
+        Self::parse(filter)
+    }
+
+    pub(super) fn of(&self, vehicle: &str) -> String {
+        self.filter.replace('+', vehicle)
+    }
+
     /// Not `rumqttc::matches`, which panics if a topic's first letter is not ASCII, and matches none that begins with `$`.
     fn matches(&self, topic: &str) -> bool {
         let mut levels = topic.split('/');
@@ -82,7 +107,7 @@ impl Topic {
         levels.next().is_none()
     }
 
-    fn message(&self, publish: &Kept) -> Message {
+    pub(super) fn message(&self, publish: &Kept, made_at: Option<&MadeAt>) -> Message {
         let name = publish.topic.split('/').nth(self.name_at);
         Message {
             vehicle: match self.matches(&publish.topic) {
@@ -91,11 +116,12 @@ impl Topic {
             },
             topic: publish.topic.clone(),
             payload: publish.payload.0.clone(),
+            made: made_at.and_then(|it| it.read(&publish.topic, &publish.payload.0)),
         }
     }
 }
 
-enum News {
+pub(super) enum News {
     /// Its client lasts as long as it does.
     Connected(Record, Weak<Client>),
     /// By the last of those connections.
@@ -104,19 +130,19 @@ enum News {
 
 /// Ends when it is told to stop, or at a failure that only an operator can mend.
 pub fn run(
-    mut options: MqttOptions,
-    topic: &Topic,
+    options: MqttOptions,
+    (topic, made_at): (&Topic, Option<&MadeAt>),
     mut saver: Saver,
     stop: &Arc<AtomicBool>,
 ) -> anyhow::Result<()> {
-    options.set_clean_session(false).set_manual_acks(true);
-    options.set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
-    saver.finish_earlier_batch(|it| topic.message(it))?;
+    let read = |it: &Kept| topic.message(it, made_at);
+    saver.finish_earlier_batch(read)?;
     let (sender, deliveries) = mpsc::sync_channel(MAX_WAITING);
     let (filter, connections) = (topic.filter.clone(), saver.journal.connections());
     let is_stopping = Arc::clone(stop);
+    let tell = move |news| sender.send(news).ok().context("the bridge has stopped");
     let listener =
-        thread::spawn(move || listen(&options, &filter, connections, &sender, &is_stopping));
+        thread::spawn(move || listen(options, &filter, Some(connections), tell, &is_stopping));
     let (mut client, mut next) = (Weak::new(), None);
     let receive = |next: Option<News>, wait| next.map_or_else(|| deliveries.recv_timeout(wait), Ok);
     while !stop.load(Relaxed) {
@@ -133,7 +159,7 @@ pub fn run(
             Ok(News::Message(first)) => {
                 let batch;
                 (batch, next) = batch_from(first, &deliveries);
-                pass_on(&batch, topic, &mut saver)?;
+                pass_on(&batch, read, &mut saver)?;
                 // If its connection has gone, the broker sends the messages again.
                 if let Some(client) = client.upgrade() {
                     saver.journal.note(Record::Acknowledging)?;
@@ -166,7 +192,10 @@ fn delivery_of(publish: &Publish) -> Delivery {
 }
 
 /// The messages that wait on one connection, and the news that ended them.
-fn batch_from(first: Publish, deliveries: &Receiver<News>) -> (Vec<Publish>, Option<News>) {
+pub(super) fn batch_from(
+    first: Publish,
+    deliveries: &Receiver<News>,
+) -> (Vec<Publish>, Option<News>) {
     let (mut bytes, mut batch) = (first.payload.len(), vec![first]);
     while batch.len() < Saver::MAX_MESSAGES && bytes < Saver::MAX_BYTES {
         match deliveries.try_recv() {
@@ -181,7 +210,11 @@ fn batch_from(first: Publish, deliveries: &Receiver<News>) -> (Vec<Publish>, Opt
 }
 
 /// Once this returns, the whole batch may be acknowledged.
-fn pass_on(batch: &[Publish], topic: &Topic, saver: &mut Saver) -> anyhow::Result<()> {
+fn pass_on(
+    batch: &[Publish],
+    read: impl Fn(&Kept) -> Message,
+    saver: &mut Saver,
+) -> anyhow::Result<()> {
     let (mut deliveries, mut new) = (Vec::new(), Vec::new());
     for publish in batch {
         let delivery = delivery_of(publish);
@@ -196,28 +229,29 @@ fn pass_on(batch: &[Publish], topic: &Topic, saver: &mut Saver) -> anyhow::Resul
             payload: Payload(publish.payload.clone()),
         };
         if let Verdict::Doubtful(why) = verdict {
-            saver.doubts.add(&topic.message(&kept), why);
+            saver.doubts.add(&read(&kept), why);
         }
         new.push(kept);
     }
     saver.doubts.sync()?;
     saver.journal.note(Record::Took(deliveries, new))?;
-    saver.save(|it| topic.message(it))
+    saver.save(read)
 }
 
 /// A wrong address or password is an error, but once it has subscribed it waits out any outage.
-fn listen(
-    options: &MqttOptions,
+pub(super) fn listen(
+    mut options: MqttOptions,
     filter: &str,
-    mut connections: Connections,
-    out: &SyncSender<News>,
+    mut connections: Option<Connections>,
+    tell: impl Fn(News) -> anyhow::Result<()>,
     stop: &AtomicBool,
 ) -> anyhow::Result<()> {
     let say = |line: &str| drop(writeln!(io::stderr(), "{line}"));
-    let tell = |news| out.send(news).ok().context("the bridge has stopped");
+    options.set_clean_session(false).set_manual_acks(true);
+    options.set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
     let (mut has_subscribed, mut is_connected, mut has_said_goodbye) = (false, false, false);
     while !stop.load(Relaxed) {
-        let number = connections.take()?;
+        let number = connections.as_mut().map_or(Ok(0), Connections::take)?;
         let (client, mut connection) = Client::new(options.clone(), MAX_WAITING);
         client.subscribe(filter, QoS::AtLeastOnce)?;
         let client = Arc::new(client);
@@ -262,7 +296,10 @@ fn listen(
                 Err(error) => {
                     if matches!(&error, ConnectionError::Io(it) if it.kind() == io::ErrorKind::ConnectionRefused)
                     {
-                        connections.give_back()?;
+                        connections
+                            .as_mut()
+                            .map(Connections::give_back)
+                            .transpose()?;
                     }
                     ensure!(has_subscribed, "cannot reach the broker: {error}");
                     if std::mem::take(&mut is_connected) {

@@ -79,6 +79,7 @@ mod tests {
                 vehicle: Err(Message::NO_SUCH_VEHICLE),
                 topic: topic.into(),
                 payload: "1".into(),
+                made: None,
             };
             rejects.add(&message, Message::NO_SUCH_VEHICLE);
             rejects.sync().unwrap();

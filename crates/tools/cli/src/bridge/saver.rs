@@ -54,7 +54,7 @@ pub struct Saver {
 
 impl Saver {
     /// With payloads of this size in all, and their parts, a batch is under 1 MiB.
-    pub const MAX_BYTES: usize = 384 << 10;
+    pub const MAX_BYTES: usize = 352 << 10;
     pub const MAX_MESSAGES: usize = 4000;
 
     pub fn new(group: Group, journal: Journal, [rejects, doubts]: [Rejects; 2]) -> Self {
@@ -175,10 +175,17 @@ impl Saver {
                 continue;
             };
             let next = messages.iter().take(MAX_REPORTS_IN_A_PART);
+            let mut made_ms = Vec::from_iter(next.clone().map(|it| it.1.made));
+            if made_ms.iter().all(Option::is_none) {
+                made_ms.clear();
+            }
             let (messages, reports) = next
                 .map(|(nth, it)| (*nth, Payload(it.payload.clone())))
                 .unzip();
-            parts.push(Part::new(session, Some(from), reports));
+            parts.push(Part {
+                made_ms,
+                ..Part::new(session, Some(from), reports)
+            });
             sending.push(Sent {
                 session,
                 writer,
@@ -348,7 +355,7 @@ impl Saver {
 }
 
 /// The inner error is about this name alone, and so is no reason to stop.
-fn session_of(
+pub(super) fn session_of(
     name: &Name,
     server: &api::Client,
 ) -> Result<Result<SessionId, &'static str>, api::Error> {

@@ -5,12 +5,14 @@ use std::{fs, net::ToSocketAddrs, path::PathBuf};
 use anyhow::{Context, bail, ensure};
 use api::{Credentials, Identity};
 use authority::Paths;
+use directory::GroupVersion;
 use rumqttc::MqttOptions;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     bridge::{
-        Journal, Rejects, Saver,
+        Journal, MadeAt, Published, Rejects, Saver, TrustedRoot,
+        commands::Relay,
         mqtt::{self, Topic},
     },
     group::Target,
@@ -51,6 +53,15 @@ struct Mqtt {
     /// Where to keep the messages that the group will never take, as lines of {at_ms, topic, why, payload (base64)}
     #[arg(long, value_name = "FILE")]
     rejects: PathBuf,
+    /// The field of a JSON message that says when it was made, like ts or /gps/time: in seconds, milliseconds or RFC 3339
+    #[arg(long, value_name = "FIELD", value_parser = MadeAt::parse)]
+    made_at: Option<MadeAt>,
+    /// Fetch the vehicles' commands, and publish each one's next here, like fleet/+/command
+    #[arg(long, value_name = "TOPIC", value_parser = Topic::parse_pattern, requires = "results")]
+    commands: Option<Topic>,
+    /// Where trackers publish {id, outcome (done or failed), result (base64)} for those, like fleet/+/result
+    #[arg(long, value_name = "FILTER", value_parser = Topic::parse, requires = "commands")]
+    results: Option<Topic>,
     /// Where to note the messages that have been passed on [default: beside --rejects, one for each broker and --client-id]
     #[arg(long, value_name = "FILE")]
     journal: Option<PathBuf>,
@@ -81,10 +92,26 @@ impl Mqtt {
                 credentials.identity()
             )
         };
-        let options = self.options(name)?;
+        let id = (self.client_id.clone()).unwrap_or_else(|| self.topic.client_id(name));
+        let options = self.options(&id)?;
+        if let Some((commands, results)) = self.commands.as_ref().zip(self.results.as_ref()) {
+            ensure!(
+                !(commands.overlaps(results)
+                    || [commands, results]
+                        .iter()
+                        .any(|it| it.overlaps(&self.topic))),
+                "no topic may match two of --topic, --commands and --results, or a command could be saved as a report"
+            );
+        }
         let mut group = self.target.connect(paths)?;
         // A wrong address should be an error, though from now on any outage is waited out.
-        group.ask(api::Client::directory)?;
+        let directory = group.ask(api::Client::directory)?;
+        if directory.group_version < GroupVersion::V4
+            && (self.made_at.is_some() || self.commands.is_some())
+        {
+            return Err(api::Refusal::NotFinalised)
+                .context("--made-at and --commands need group version 4");
+        }
         group.watch_members();
         let stop = stop_on_signals()?;
         let lists = [
@@ -94,16 +121,34 @@ impl Mqtt {
                 "warning: may be repeating",
             )?,
         ];
-        let journal = self.journal.unwrap_or_else(|| {
+        let journal = self.journal.clone().unwrap_or_else(|| {
             let queue = xxh3_64(format!("{} {}", self.broker, options.client_id()).as_bytes());
             self.rejects
                 .with_added_extension(format!("{queue:016x}.journal"))
         });
-        let saver = Saver::new(group, Journal::open(&journal)?, lists);
-        mqtt::run(options, &self.topic, saver, &stop)
+        let saver = Saver::new(group.clone(), Journal::open(&journal)?, lists);
+        let mut failures = None;
+        if let Some((commands, results)) = self.commands.clone().zip(self.results.clone()) {
+            let relay = Relay {
+                group,
+                root: TrustedRoot::open(
+                    &journal.with_added_extension("root"),
+                    directory.handshake_key,
+                )?,
+                commands,
+                results,
+                published: Published::open(&journal.with_added_extension("commands"))?,
+                rejects: Rejects::open(&self.rejects.with_added_extension("results"), "set aside")?,
+            };
+            failures = Some(relay.start(self.options(&format!("{id}-results"))?, &stop));
+        }
+        mqtt::run(options, (&self.topic, self.made_at.as_ref()), saver, &stop)?;
+        failures
+            .and_then(|it| it.try_recv().ok())
+            .map_or(Ok(()), Err)
     }
 
-    fn options(&self, gateway: &str) -> anyhow::Result<MqttOptions> {
+    fn options(&self, id: &str) -> anyhow::Result<MqttOptions> {
         let broker = &self.broker;
         let addresses = broker.to_socket_addrs();
         let mut addresses = addresses.with_context(|| format!("{broker} is not a HOST:PORT"))?;
@@ -112,7 +157,6 @@ impl Mqtt {
             "the link to {broker} would not be encrypted; run the bridge on the broker's machine, or give --allow-plaintext"
         );
         let (host, port) = broker.rsplit_once(':').expect("it has been resolved");
-        let id = (self.client_id.clone()).unwrap_or_else(|| self.topic.client_id(gateway));
         let mut options = MqttOptions::new(id, host, port.parse()?);
         if let Some((username, file)) = self.username.as_ref().zip(self.password_file.as_ref()) {
             let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;

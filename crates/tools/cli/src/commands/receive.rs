@@ -14,6 +14,8 @@ use super::{seconds, send::Identity};
 use crate::escape;
 
 const STEP: Duration = Duration::from_millis(200);
+/// The exit status for a failure that no repeat would mend, as in qmail and daemontools.
+const FAILED_FOR_GOOD: i32 = 100;
 
 /// Act as a vehicle that takes commands: print each one, or have a program carry it out
 ///
@@ -24,7 +26,8 @@ pub struct Receive {
     #[command(flatten)]
     vehicle: Identity,
     /// Run this shell command for each, with the payload as its input and COMMAND_ID, COMMAND_SENDER and COMMAND_SETTING
-    /// set. The first 192 bytes of its output are the result. If it fails, the command stays unfinished
+    /// set. The first 192 bytes of its output are the result. Exit status 100 ends the command as `failed`. After any
+    /// other but 0, it stays unfinished
     #[arg(long, value_name = "COMMAND")]
     exec: Option<String>,
     /// Go on until interrupted, and ask for commands this often
@@ -59,8 +62,10 @@ impl Receive {
         loop {
             let inbox = client.inbox().expect("it has one");
             if let Some(received) = inbox.command() {
-                let result = self.carry_out(received)?;
-                inbox.finish(&result)?;
+                match self.carry_out(received)? {
+                    Ok(result) => inbox.finish(&result)?,
+                    Err(result) => inbox.fail(&result)?,
+                }
                 progressed = Instant::now();
             } else if inbox.is_idle() {
                 return Ok(());
@@ -75,7 +80,11 @@ impl Receive {
         }
     }
 
-    fn carry_out(&self, Received { command, sender }: Received<'_>) -> anyhow::Result<Vec<u8>> {
+    /// The inner error is the result of a command that has failed.
+    fn carry_out(
+        &self,
+        Received { command, sender }: Received<'_>,
+    ) -> anyhow::Result<Result<Vec<u8>, Vec<u8>>> {
         let Some(line) = &self.exec else {
             let equals = if command.setting.is_empty() {
                 ""
@@ -88,7 +97,7 @@ impl Receive {
                 io::stdout(),
                 "{id} from {sender}: {setting}{equals}{payload}"
             )?;
-            return Ok(Vec::new());
+            return Ok(Ok(Vec::new()));
         };
         let mut child = Command::new("sh")
             .args(["-c", line])
@@ -115,12 +124,15 @@ impl Receive {
             );
         }
         let status = child.wait()?;
+        if status.code() == Some(FAILED_FOR_GOOD) {
+            return Ok(Err(result));
+        }
         ensure!(
             status.success(),
             "`{line}` ended with {status}, so {} is unfinished, and the next run begins with it",
             command.id
         );
-        Ok(result)
+        Ok(Ok(result))
     }
 }
 

@@ -24,6 +24,7 @@ impl Overview {
             Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
         advice.extend(self.about_alarms());
         advice.extend(self.about_held_commands());
+        advice.extend(self.about_full_mailboxes());
         advice.extend(self.about_forecasts());
         let unopened = self
             .shards

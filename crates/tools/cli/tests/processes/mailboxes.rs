@@ -208,18 +208,28 @@ fn a_new_tracker_gets_the_old_ones_commands_only_once_an_operator_releases_them(
 
 /// Bug 3010.
 #[test]
-fn no_command_is_queued_for_a_vehicle_that_a_gateway_writes_for() {
+fn a_sender_is_told_while_a_vehicles_gateway_has_never_fetched_commands() {
     let group = Group::new();
     group.run("credential issue gateway phones");
+    group.run("credential issue gateway depot");
     group.run("credential issue sender dispatch");
     group.run("enroll cab --gateway phones");
-    let refusal = ["a gateway writes for the vehicle"];
-    assert_mentions(&group.refuse("command send cab --payload stop"), &refusal);
-    assert_mentions(&group.run("vehicle cab"), &["cannot fetch commands"]);
+    let warns = |line: &str| {
+        let mut process = group.start(line, "");
+        assert_mentions(&process.succeeds(), &["queued"]);
+        process.stderr().contains("has never fetched any commands")
+    };
+    assert!(warns("command send cab --payload stop"));
+    assert_mentions(&group.run("vehicle cab"), &["must fetch its commands"]);
 
-    group.run("enroll van");
-    group.run("command send van --payload stop");
+    group.enroll("van");
+    assert!(!warns("command send van --payload stop"));
     group.run("enroll van --replace --gateway phones");
-    assert_mentions(&group.refuse("command release van"), &refusal);
-    assert_mentions(&group.run("command status van"), &["held"]);
+    assert!(warns("command release van"));
+
+    group.run("command feed --credentials wrenfield-group/credentials/depot.gateway");
+    assert!(warns("command status cab"));
+    group.run("command feed --credentials wrenfield-group/credentials/phones.gateway");
+    group.run("split 0");
+    assert!(!warns("command status cab"));
 }

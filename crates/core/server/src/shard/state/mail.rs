@@ -13,7 +13,7 @@ use directory::{Bucket, GroupVersion, since_v3, since_v4};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::mail::{
-    CHANGE_BITS, Heading, MAX_LIFE, Progress, Sender, Sending, State, Status, Totals,
+    CHANGE_BITS, Counts, Heading, MAX_LIFE, Progress, Sender, Sending, State, Status, Totals,
     last_change_before,
 };
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, RootPublic, SessionId};
@@ -75,6 +75,9 @@ pub struct Batch {
     letters: u32,
     #[serde(skip)]
     pending: u32,
+    /// Its letters in each of [`State::ALL`].
+    #[serde(skip)]
+    states: [u32; State::ALL.len()],
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -214,10 +217,10 @@ impl Letter {
                 if it.may_have_arrived && (state.is_pending() || state == State::Abandoned) =>
             {
                 it.handled = Some(*handled);
-                it.result = (*handled == Handled::Done).then(|| result.clone());
+                it.result = handled.is_finished().then(|| result.clone());
                 it.state = match handled {
                     Handled::Received => State::Received,
-                    Handled::Done => State::Done,
+                    Handled::Done | Handled::Failed => State::Done,
                     _ => State::Rejected,
                 };
                 signature.take_if(|_| it.state != State::Received);
@@ -390,8 +393,31 @@ impl Mailboxes {
     pub fn status((letter, batch): (&Letter, &Batch)) -> Status {
         Status {
             heading: Heading::clone(&batch.heading),
-            progress: letter.progress.clone(),
+            progress: Progress {
+                state: letter.progress.outward_state(),
+                ..letter.progress.clone()
+            },
         }
+    }
+
+    /// Of the letters with this id. It looks at every batch.
+    pub fn counts(&self, id: CommandId, is_wanted: impl Fn(&Batch) -> bool) -> Counts {
+        let (mut counts, batches) = (Counts::new(), self.batches.values());
+        for batch in batches.filter(|it| it.heading.id == id && is_wanted(it)) {
+            for (state, count) in State::ALL.into_iter().zip(batch.states) {
+                *counts.entry(state).or_default() += u64::from(count);
+            }
+        }
+        counts.retain(|_, count| *count > 0);
+        counts
+    }
+
+    /// What a sender's pending letters count for. It looks at every batch.
+    pub fn pending_bytes_of(&self, sender: &str) -> u64 {
+        let its =
+            (self.batches.values()).filter(|it| it.pending > 0 && it.heading.sender.name == sender);
+        its.map(|it| it.bytes() + u64::from(it.pending) * PENDING_LETTER_BYTES)
+            .sum()
     }
 
     pub fn apply(&mut self, dated: &Dated, mut tell: impl FnMut(Changed)) {
@@ -494,6 +520,7 @@ impl Mailboxes {
             payload: sending.payload.clone(),
             letters: 0,
             pending: 0,
+            states: Default::default(),
         };
         for &(session, signature) in &sending.vehicles {
             let letter = Letter {
@@ -537,14 +564,14 @@ impl Mailboxes {
         }
         let mut next = letters[place].after(step)?;
         (next.change, next.progress.changed) = (self.next_change(), date);
-        let (number, state) = (next.change, next.progress.state);
+        let (number, state) = (next.change, next.progress.outward_state());
         self.count(&next);
         let last = std::mem::replace(&mut self.mailbox_mut(session).letters[place], next);
         self.uncount(&last);
         Some(Changed {
             number,
             session,
-            entered: Some(state).filter(|it| *it != last.progress.state),
+            entered: Some(state).filter(|it| *it != last.progress.outward_state()),
         })
     }
 
@@ -572,6 +599,7 @@ impl Mailboxes {
                 payload: Bytes::new(),
                 letters: 0,
                 pending: 0,
+                states: Default::default(),
             }
         });
         if letter.is_pending() && batch.pending == 0 {
@@ -587,6 +615,7 @@ impl Mailboxes {
     fn count(&mut self, letter: &Letter) {
         let batch = self.batches.get_mut(&letter.batch).expect("it has one");
         batch.letters += 1;
+        batch.states[letter.progress.outward_state() as usize] += 1;
         batch.pending += u32::from(letter.is_pending());
         self.totals.pending += u64::from(letter.is_pending());
         self.totals.held += u64::from(letter.progress.state == State::Held);
@@ -596,6 +625,7 @@ impl Mailboxes {
     fn uncount(&mut self, letter: &Letter) {
         let batch = self.batches.get_mut(&letter.batch).expect("it has one");
         batch.letters -= 1;
+        batch.states[letter.progress.outward_state() as usize] -= 1;
         batch.pending -= u32::from(letter.is_pending());
         self.totals.pending -= u64::from(letter.is_pending());
         self.totals.held -= u64::from(letter.progress.state == State::Held);

@@ -1,13 +1,17 @@
 //! What a shard's forgotten letters leave behind, besides the marks in their own mailboxes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use directory::Bucket;
 use keys::WallTime;
 use serde::{Deserialize, Serialize};
+use types::mail::Counts;
 use wire::CommandId;
 
 /// Each page of a split has them all, which is about 120 kB.
 const MAX_ROLLOUTS: usize = 4096;
+/// Likewise about 60 kB. Beyond this, those of the commands that expire first go.
+const MAX_TALLIES: usize = 1024;
 /// Stands for a sender whose name is forgotten or lost.
 pub(crate) const ANY_SENDER: &str = "";
 /// For each sender. Beyond this the oldest two become one, which may fail a first reading that has missed nothing.
@@ -19,6 +23,27 @@ pub struct Marks {
     results: BTreeMap<String, Vec<Forgetting>>,
     /// Settings that were sent to many vehicles and replaced. One entry stands for that id in all their mailboxes.
     rollouts: BTreeMap<CommandId, Rollout>,
+    /// The gateways that have ever asked this shard or its ancestors for commands. The root key bounds their number.
+    #[serde(with = "directory::since_v4_1")]
+    pub gateways: BTreeSet<String>,
+    /// How the forgotten letters of commands for many vehicles had ended.
+    #[serde(with = "directory::since_v4_1")]
+    pub tallies: BTreeMap<CommandId, Vec<Tally>>,
+}
+
+/// Only the shard of `bucket` adds to it. Its children both keep it, and whoever adds theirs up counts it once.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    pub sender: String,
+    pub bucket: Bucket,
+    pub expires: WallTime,
+    pub counts: Counts,
+}
+
+impl Tally {
+    pub fn is_of(&self, sender: &str, bucket: Bucket) -> bool {
+        self.sender == sender && self.bucket == bucket
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -66,6 +91,20 @@ impl Marks {
         }
     }
 
+    pub fn of_a_gateway(name: &str) -> Self {
+        Self {
+            gateways: [name.into()].into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn of_a_tally(id: CommandId, tally: Tally) -> Self {
+        Self {
+            tallies: [(id, vec![tally])].into(),
+            ..Self::default()
+        }
+    }
+
     /// Of the forgotten results that come `after` that place, these include the latest, and the last to be forgotten.
     pub fn results_after(
         &self,
@@ -109,6 +148,29 @@ impl Marks {
             let ours = self.rollouts.entry(id).or_insert(rollout);
             ours.first_issued = ours.first_issued.min(rollout.first_issued);
             ours.expires = ours.expires.max(rollout.expires);
+        }
+        self.gateways.extend(other.gateways.iter().cloned());
+        for (&id, theirs) in &other.tallies {
+            theirs.iter().for_each(|it| self.add_tally(id, it));
+        }
+    }
+
+    /// Counts only rise, so one that comes twice or late changes nothing.
+    fn add_tally(&mut self, id: CommandId, theirs: &Tally) {
+        let all = self.tallies.entry(id).or_default();
+        if let Some(ours) = (all.iter_mut()).find(|it| it.is_of(&theirs.sender, theirs.bucket)) {
+            for (&state, &count) in &theirs.counts {
+                let ours = ours.counts.entry(state).or_default();
+                *ours = count.max(*ours);
+            }
+            return;
+        }
+        all.push(theirs.clone());
+        if self.tallies.values().map(Vec::len).sum::<usize>() > MAX_TALLIES {
+            let expiries =
+                (self.tallies.iter()).map(|(id, it)| (it.iter().map(|it| it.expires).max(), *id));
+            let (_, first) = expiries.min().expect("it has many");
+            self.tallies.remove(&first);
         }
     }
 

@@ -57,6 +57,11 @@ impl Leader {
             {
                 return None;
             }
+            Call::AtShard(ref request)
+                if let ShardRequest::CountCommand { id, only_from } = &**request =>
+            {
+                return self.count_command(*id, only_from.as_deref(), view);
+            }
             Call::Mail(ref request) => return self.serve_mail(request, view, cx),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             Call::Erase {

@@ -144,10 +144,9 @@ impl Leader {
             return PartOutcome::OverQuota(wait.as_millis().try_into().unwrap_or(u32::MAX));
         }
         run.clear();
-        let (reports, count) = (
-            Run::append(new.iter().map(|it| &it[..]), run),
-            new.len() as u8,
-        );
+        let places = part.reports.len() - new.len()..;
+        let made = (places.zip(new)).map(|(nth, it)| (part.making(nth, view.date), &it[..]));
+        let (reports, count) = (Run::append_made(made, run), new.len() as u8);
         session.position = reports.fold(position, Position::after);
         self.meter.charge(id, reports, view.now);
         if let Stage::Open { bucket, .. } = self.stage {

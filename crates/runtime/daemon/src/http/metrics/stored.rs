@@ -109,7 +109,7 @@ impl Page {
         );
         of_each(
             "shard_mailbox_bytes",
-            "At 32 MiB the shard refuses new commands.",
+            "At 32 MiB the shard takes commands only from senders that have few pending.",
             |it| it.epoch.map(|_| it.commands.bytes),
         );
         of_each("shard_sessions", "Vehicles that have connected.", |it| {

@@ -130,6 +130,20 @@ pub fn read_to_the_end(
     Ok(())
 }
 
+/// Shows `take` every page from the start, and then each new one, until it is told to stop.
+pub fn follow(
+    group: &mut Group,
+    stop: &AtomicBool,
+    mut take: impl FnMut(&[CommandStatus]),
+) -> anyhow::Result<()> {
+    let mut reader = Reader::new(group, stop);
+    let take = |page: &[CommandStatus], _: &Cursors, _| {
+        take(page);
+        Ok(())
+    };
+    reader.read(&mut Cursors::new(), true, take).map(drop)
+}
+
 struct Reader<'a> {
     group: &'a mut Group,
     stop: &'a AtomicBool,

@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 use anyhow::{Context, bail, ensure};
 use api::commands::{Action, CommandId, MAX_VEHICLES_IN_A_CALL, Signer, State};
 use authority::Paths;
+pub use feed::follow;
 use tally::Tally;
 pub use tally::describe;
 use vehicles::Vehicles;
@@ -31,6 +32,7 @@ enum Verb {
     Send(send::Send),
     /// Show a vehicle's commands, or how far one has got with many vehicles
     Status(Selection),
+    Totals(Totals),
     /// End a command for the vehicles that have never been offered it. It fails if any other remains
     Cancel {
         /// Stop offering it to those others too, though they may carry it out all the same
@@ -76,11 +78,54 @@ struct Selection {
     target: Target,
 }
 
+/// Count one command's vehicles by state, over the whole fleet and with no list
+#[derive(clap::Args)]
+struct Totals {
+    #[command(flatten)]
+    which: Which,
+    /// Print {"states": {STATE: COUNT}}
+    // It gives output that a program can parse. Off by default, since people read the plain form more easily.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Totals {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let id = (self.which.id(&self.target, paths)?)
+            .context("say which command, with --key or --id")?;
+        let totals = (self.target.connect(paths)?).ask(|it| it.command_totals(id))?;
+        ensure!(
+            !totals.states.is_empty(),
+            "no mailbox has {id}, or remembers it"
+        );
+        match self.json {
+            true => println!("{}", serde_json::to_string(&totals)?),
+            false => Tally::of_totals(totals.states).print(),
+        }
+        Ok(())
+    }
+}
+
+impl Which {
+    fn id(&self, target: &Target, paths: &Paths) -> anyhow::Result<Option<CommandId>> {
+        let Some(key) = &self.key else {
+            return Ok(self.id);
+        };
+        let signer = sender_folder(target, paths).and_then(|it| Ok(Signer::load(&it)?));
+        let hint =
+            "a --key means nothing without its sender; use the --id that `command status` shows";
+        Ok(Some(signer.context(hint)?.id_of(key)))
+    }
+}
+
 impl Command {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         match self.verb {
             Verb::Send(send) => send.run(paths),
             Verb::Status(selection) => selection.act(Action::Look, paths),
+            Verb::Totals(totals) => totals.run(paths),
             Verb::Cancel { selection, force } => match force {
                 true => selection.act(Action::Abandon, paths),
                 false => selection.act(Action::Cancel, paths),
@@ -113,15 +158,7 @@ fn sender_folder(target: &Target, paths: &Paths) -> anyhow::Result<PathBuf> {
 
 impl Selection {
     fn act(self, action: Action, paths: &Paths) -> anyhow::Result<()> {
-        let id = match &self.which.key {
-            Some(key) => {
-                let signer =
-                    sender_folder(&self.target, paths).and_then(|it| Ok(Signer::load(&it)?));
-                let hint = "a --key means nothing without its sender; use the --id that `command status` shows";
-                Some(signer.context(hint)?.id_of(key))
-            }
-            None => self.which.id,
-        };
+        let id = self.which.id(&self.target, paths)?;
         let mut group = self.target.connect(paths)?;
         let (mut tally, calls) = if self.held {
             let mut held = held_in(&mut group)?;

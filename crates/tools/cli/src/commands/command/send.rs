@@ -1,6 +1,7 @@
 //! `command send`: signs a command for each of its vehicles, and queues it.
 
 use std::{
+    collections::HashSet,
     fs::File,
     io::Read,
     num::NonZeroU32,
@@ -33,6 +34,10 @@ use crate::{
 const CALLS_AT_ONCE: usize = 12;
 /// With `--rate`, so that vehicles get it evenly and a stop is prompt.
 const CALLS_A_SECOND: u32 = 10;
+/// How often the vehicles of a full shard are tried again, and for how long if none finds room. A shard is watched for
+/// a minute before it splits, and others may be ahead of it.
+const TRY_FOR_ROOM_EVERY: Duration = Duration::from_secs(10);
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(600);
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
 /// Sign a command, and put it in each vehicle's mailbox
@@ -103,7 +108,7 @@ impl Send {
             // So that a call's vehicles are in one shard. Splits go by the low bits.
             sessions.sort_unstable_by_key(|it| (it.prefix(), it.0.reverse_bits()));
         }
-        let repeats = Repeats::load(&command, &sessions, &folder)?;
+        let mut repeats = Repeats::load(&command, &sessions, &folder)?;
         if list.is_from_a_file {
             eprintln!("sending {id} to {}", text::count(sessions.len(), "vehicle"));
         }
@@ -114,14 +119,28 @@ impl Send {
             true => stop_on_signals()?,
             false => Default::default(),
         };
-        let queued = self.queue(
-            command,
-            &sessions,
-            (&signer, &repeats),
-            &group,
-            &mut tally,
-            &stop,
-        );
+        let (mut left, mut progressed) = (sessions.clone(), Instant::now());
+        let queued = loop {
+            let (mut put_off, may_wait) = (Vec::new(), progressed.elapsed() < WAIT_FOR_ROOM);
+            let waiting = (may_wait && tally.list.is_from_a_file).then_some(&mut put_off);
+            let (keys, results) = ((&signer, &repeats), (&mut tally, waiting));
+            let queued = self.queue(command, &left, keys, &group, results, &stop);
+            if queued.is_err() || put_off.is_empty() {
+                break queued;
+            } else if put_off.len() < left.len() {
+                progressed = Instant::now();
+                eprintln!(
+                    "waiting for shards to split, to make room for {}",
+                    text::count(put_off.len(), "vehicle")
+                );
+            }
+            let put_off = HashSet::<_>::from_iter(put_off);
+            left.retain(|it| put_off.contains(it));
+            sleep_until(Instant::now() + TRY_FOR_ROOM_EVERY, &stop);
+            // A copy that went unanswered has fixed its dates.
+            drop(repeats);
+            repeats = Repeats::load(&command, &left, &folder)?;
+        };
         let failures = tally.failures(|_| false);
         if queued.is_err() || !failures.is_empty() || !self.wait {
             tally.print();
@@ -143,6 +162,7 @@ impl Send {
             !stop.swap(true, Relaxed),
             "it was interrupted, but {id} is queued"
         );
+        tally.warn_of_gateways();
         eprintln!("queued {id}, and waiting");
         wait_for(id, sessions, &mut group, Tally::new(tally.list, self.json))
     }
@@ -171,7 +191,7 @@ impl Send {
         sessions: &[SessionId],
         (signer, repeats): (&Signer, &Repeats<'_>),
         group: &Group,
-        tally: &mut Tally,
+        (tally, put_off): (&mut Tally, Option<&mut Vec<SessionId>>),
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
         let size = (self.rate).map_or(usize::MAX, |it| it.get().div_ceil(CALLS_A_SECOND) as usize);
@@ -258,7 +278,7 @@ impl Send {
                 });
             }
             drop(answers);
-            gather(answered, calls.len(), stop, tally)
+            gather(answered, calls.len(), stop, tally, put_off)
         })
     }
 }
@@ -285,15 +305,23 @@ fn sleep_until(due: Instant, stop: &AtomicBool) -> bool {
     !stop.load(Relaxed)
 }
 
-/// The first failure stops the rest, but those that are under way are still counted.
+/// The first failure stops the rest, but those that are under way are still counted. The vehicles that a split will
+/// make room for go to `put_off`, if that is given.
 fn gather(
     answered: mpsc::Receiver<anyhow::Result<Commands>>,
     mut calls_left: usize,
     stop: &AtomicBool,
     tally: &mut Tally,
+    mut put_off: Option<&mut Vec<SessionId>>,
 ) -> anyhow::Result<()> {
     let (mut outcome, mut said_at) = (Ok(()), Instant::now());
-    for answer in answered {
+    for mut answer in answered {
+        if let (Ok(answer), Some(put_off)) = (&mut answer, &mut put_off)
+            && answer.making_room
+        {
+            let no_room = (answer.refused).extract_if(.., |it| it.reason == Refused::NoRoom);
+            put_off.extend(no_room.map(|it| it.session));
+        }
         outcome = outcome.and(answer.and_then(|it| Ok(tally.add(it)?)));
         stop.fetch_or(outcome.is_err(), Relaxed);
         calls_left -= 1;
@@ -325,6 +353,7 @@ fn wait_for(
                 it.state.is_pending() && (it.state != State::Received || now < it.expires_ms.0)
             });
             pending.extend(unfinished.map(|it| it.session));
+            answer.never_fetched.clear();
             tally.add(answer)?;
         }
         if total > 1 && !pending.is_empty() && said_at.elapsed() > PROGRESS_EVERY {

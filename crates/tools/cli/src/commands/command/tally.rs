@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
 };
 
-use api::commands::{CommandStatus, Commands, Handled, Refused, State};
+use api::commands::{CommandStatus, Commands, Counts, Handled, Refused, State};
 use keys::WallTime;
 use wire::SessionId;
 
@@ -20,6 +20,7 @@ pub struct Tally {
     states: BTreeMap<State, u64>,
     refused: BTreeMap<Refused, Vec<SessionId>>,
     first_expiry: Option<WallTime>,
+    never_fetched: Vec<SessionId>,
 }
 
 impl Tally {
@@ -31,6 +32,7 @@ impl Tally {
             states: BTreeMap::new(),
             refused: BTreeMap::new(),
             first_expiry: None,
+            never_fetched: Vec::new(),
         }
     }
 
@@ -40,6 +42,13 @@ impl Tally {
             ..List::default()
         };
         Self::new(list, is_json)
+    }
+
+    pub fn of_totals(states: Counts) -> Self {
+        Self {
+            states,
+            ..Self::of_many(false)
+        }
     }
 
     pub fn add(&mut self, answer: Commands) -> io::Result<()> {
@@ -54,6 +63,7 @@ impl Tally {
             *self.states.entry(command.state).or_default() += 1;
             (self.shown).extend(Some(command).filter(|_| !self.list.is_from_a_file));
         }
+        (self.never_fetched).extend(answer.never_fetched.iter().map(|it| it.0));
         for it in answer.refused {
             self.refused.entry(it.reason).or_default().push(it.session);
         }
@@ -89,7 +99,22 @@ impl Tally {
         Vec::from_iter(states.chain(refused)).join(", ")
     }
 
+    fn name_of(&self, session: &SessionId) -> String {
+        text::vehicle(*session, &self.list.names.get(session).cloned())
+    }
+
+    pub fn warn_of_gateways(&self) {
+        if !self.never_fetched.is_empty() {
+            eprintln!(
+                "warning: {}: a gateway writes for the vehicle, and has never fetched any commands. They will wait until it does, \
+                 as `bridge mqtt` does with --commands",
+                text::list(self.never_fetched.iter().map(|it| self.name_of(it)))
+            );
+        }
+    }
+
     pub fn print(&self) {
+        self.warn_of_gateways();
         let now = times::now();
         let row = |it: &CommandStatus| {
             let setting = if it.setting.is_empty() {
@@ -116,7 +141,7 @@ impl Tally {
 
     /// Says which vehicles were refused, and why. Empty if none was.
     pub fn failures(&self, is_excused: impl Fn(Refused) -> bool) -> String {
-        let name_of = |it: &SessionId| text::vehicle(*it, &self.list.names.get(it).cloned());
+        let name_of = |it| self.name_of(it);
         let refused = self.refused.iter().filter(|it| !is_excused(*it.0));
         let lines =
             refused.map(|(why, it)| format!("{}: {why}", text::list(it.iter().map(name_of))));
@@ -128,7 +153,7 @@ impl Tally {
 pub fn describe(command: &CommandStatus) -> String {
     let detail = match (command.receipt, &command.result) {
         (_, Some(result)) => escape::text(&result.0),
-        (Some(Handled::Done), _) => "its result has been erased".into(),
+        (Some(Handled::Done | Handled::Failed), _) => "its result has been erased".into(),
         (Some(Handled::Untrusted), _) => "its signature did not verify".into(),
         (Some(Handled::Repeat), _) => "the vehicle has done a command with this id before".into(),
         (Some(Handled::TooOld), _) => "it is too old for the vehicle to tell from a repeat".into(),

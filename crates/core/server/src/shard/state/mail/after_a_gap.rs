@@ -41,8 +41,10 @@ impl Mailboxes {
                 take(self, session, found.unwrap_or(named), step.clone());
                 // Its leader counted it, even if it changes nothing here.
                 self.last_change = last.saturating_add(u64::from(!matches!(step, Step::Forget)));
-                if let (None, Step::Receipt(Handled::Done, result)) = (found, step) {
-                    self.keep_result(session, named | OF_THE_GAP, result, dated);
+                if let (None, Step::Receipt(handled, result)) = (found, step)
+                    && handled.is_finished()
+                {
+                    self.keep_result(session, named | OF_THE_GAP, (*handled, result), dated);
                 }
             }
             _ => {
@@ -65,13 +67,20 @@ impl Mailboxes {
     }
 
     /// The command's id and sender were only in the gap, so it gets an id of its own.
-    fn keep_result(&mut self, session: SessionId, batch: u64, result: &Bytes, dated: &Dated) {
+    fn keep_result(
+        &mut self,
+        session: SessionId,
+        batch: u64,
+        (handled, result): (Handled, &Bytes),
+        dated: &Dated,
+    ) {
         let id = CommandId(u128::from(batch).to_be_bytes());
         let from = Batch {
             heading: Arc::new(Batch::heading_without_a_sender(id, dated.date)),
             payload: Bytes::new(),
             letters: 0,
             pending: 0,
+            states: Default::default(),
         };
         let letter = Letter {
             batch,
@@ -84,7 +93,7 @@ impl Mailboxes {
                 state: State::Done,
                 may_have_arrived: true,
                 changed: dated.date,
-                handled: Some(Handled::Done),
+                handled: Some(handled),
                 result: Some(result.clone()),
             },
         };

@@ -5,12 +5,12 @@ use std::time::Duration;
 use directory::{Bucket, Directory, GroupVersion};
 use keys::GroupTime;
 use types::mail::{
-    Action, Answer, Cursor, MAX_CLOCK_LEAD, MAX_LIFE, MAX_PENDING, MAX_VEHICLES_IN_A_CALL, Outcome,
-    Reading, Refused, Request, Sending, State, last_change_before,
+    Action, Answer, Cursor, MAX_CLOCK_LEAD, MAX_LIFE, MAX_PENDING, MAX_PENDING_OF_ALL,
+    MAX_VEHICLES_IN_A_CALL, Outcome, Reading, Refused, Request, Sending, State, last_change_before,
 };
 use wire::{CommandId, SessionId};
 
-use super::{Leader, LeaderView, MAX_BYTES, MAX_BYTES_FOR_CANCELS, Standing, standing};
+use super::{Leader, LeaderView, MAX_BYTES_FOR_CANCELS, Standing, standing};
 use crate::{
     context::Context,
     messages::Reply,
@@ -67,7 +67,13 @@ impl Leader {
             }
         );
         let unsure_since = is_a_look.then(|| self.unsure_since(&own, view)).flatten();
+        let mut fetched = Vec::new();
         let outcomes = match request {
+            Request::Relay { gateway, errands } => {
+                let answer = self.relay(gateway, errands, view, cx)?;
+                fetched = answer.fetched;
+                answer.outcomes
+            }
             Request::Send(sending) => self.send(sending, view, cx)?,
             Request::Act {
                 action,
@@ -78,12 +84,7 @@ impl Leader {
                 let (id, only_from) = (*id, only_from.as_deref());
                 let doubts = (self.end_of_doubt(view), cx.directory().founded_on());
                 let wanted = Wanted { id, only_from };
-                let act = |it| match action {
-                    Action::Release if self.cannot_fetch(it, view, cx) => {
-                        self.outcome(it, wanted, Some(Refused::HasAGateway))
-                    }
-                    _ => self.act(it, *action, wanted, doubts, view),
-                };
+                let act = |it| self.act(it, *action, wanted, doubts, view);
                 own.into_iter().map(act).collect()
             }
             Request::Follow { cursor, .. }
@@ -93,9 +94,17 @@ impl Leader {
             {
                 return Some(Reply::Answer(Err(crate::Refusal::ForeignCursor)));
             }
-            Request::Follow { cursor, only_from } => {
+            Request::Follow {
+                cursor,
+                only_from,
+                gateway,
+            } => {
                 let (id, only_from) = (None, only_from.as_deref());
-                let page = self.follow(*cursor, Wanted { id, only_from }, view, cx)?;
+                let mut page = self.follow(*cursor, Wanted { id, only_from }, view, cx)?;
+                if let Some(gateway) = gateway {
+                    self.note_gateway(gateway, view)?;
+                    self.cut_down_for(gateway, &mut page, view);
+                }
                 return Some(Reply::Answer(Ok(crate::Answer::Mail(page))));
             }
         };
@@ -103,7 +112,16 @@ impl Leader {
         if self.draft.is_empty() {
             self.command(Command::NoOp, view);
         }
+        let directory = cx.directory();
+        let is_making_room = outcomes
+            .iter()
+            .any(|it| it.refused == Some(Refused::NoRoom))
+            && directory.autosplit.enabled
+            && self.needs_a_split_for_mail(view.index);
         Some(Reply::Answer(Ok(crate::Answer::Mail(Answer {
+            never_fetched: self.never_fetched(&outcomes, view, directory),
+            is_making_room,
+            fetched,
             outcomes,
             unsure_since,
             ..Answer::default()
@@ -132,7 +150,8 @@ impl Leader {
             _ if view.out_of_space => Some(Refused::NoRoom),
             _ => None,
         };
-        let mut bytes = self.mail.boxes.totals().bytes + Batch::bytes_of(heading, payload);
+        let mut bytes = Batch::bytes_of(heading, payload);
+        let has_room = self.room_for(&heading.sender.name, cx.directory());
         let (mut new, mut refusals) = (Vec::new(), Vec::new());
         for &(session, signature) in &sending.vehicles {
             if !self.stage.accepts(session) {
@@ -142,10 +161,7 @@ impl Leader {
                 Ok(Admission::Repeat) => None,
                 Err(refused) => Some(refused),
                 Ok(Admission::New) if for_all.is_some() => for_all,
-                Ok(Admission::New) if self.cannot_fetch(session, view, cx) => {
-                    Some(Refused::HasAGateway)
-                }
-                Ok(Admission::New) if bytes > MAX_BYTES => Some(Refused::NoRoom),
+                Ok(Admission::New) if !has_room(bytes) => Some(Refused::NoRoom),
                 Ok(Admission::New) => {
                     bytes += PENDING_LETTER_BYTES;
                     new.push((session, signature));
@@ -154,6 +170,7 @@ impl Leader {
             };
             refusals.push((session, refused));
         }
+        drop(has_room);
         if !new.is_empty() {
             let sessions = Vec::from_iter(new.iter().map(|it| it.0));
             let accepted = Sending {
@@ -179,13 +196,6 @@ impl Leader {
             self.outcome(session, wanted, refused.or_else(too_old))
         };
         Some(refusals.into_iter().map(outcome).collect())
-    }
-
-    /// Earlier servers could not read the refusal.
-    fn cannot_fetch(&self, id: SessionId, view: &LeaderView<'_>, cx: &Context) -> bool {
-        let (directory, key) = (cx.directory(), self.session(id, view).public_key);
-        directory.group_version() >= GroupVersion::V4
-            && directory.signed.credentials.has_a_gateway_for(id, key)
     }
 
     /// Whether it is a setting that was replaced by one which the mailbox had taken before it.
@@ -235,7 +245,7 @@ impl Leader {
             Err(Refused::VehicleRevoked)
         } else if self.mail.boxes.of(id).is_some_and(may_have_had_it) {
             Err(Refused::TooOld)
-        } else if letters.filter(stays).count() >= MAX_PENDING {
+        } else if is_full_for(&heading.sender.name, letters.filter(stays)) {
             Err(Refused::MailboxFull)
         } else {
             Ok(Admission::New)
@@ -488,8 +498,20 @@ impl Leader {
             outcomes,
             next,
             last_missed,
-            unsure_since: None,
+            ..Answer::default()
         })
+    }
+}
+
+/// One sender's commands may fill a mailbox, but then still leave a place for each of several others.
+fn is_full_for<'a>(
+    sender: &str,
+    mut pending: impl Iterator<Item = (&'a Letter, &'a Batch)> + Clone,
+) -> bool {
+    match pending.clone().count() {
+        ..MAX_PENDING => false,
+        MAX_PENDING_OF_ALL.. => true,
+        _ => pending.any(|it| it.1.heading.sender.name == sender),
     }
 }
 

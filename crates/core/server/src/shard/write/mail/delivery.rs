@@ -1,6 +1,7 @@
 //! What a leader has for a vehicle: word that a command waits, or the answer to its request for one.
 
 use bytes::Bytes;
+use directory::GroupVersion;
 use keys::WallTime;
 use types::mail::{Heading, State};
 use wire::{Envelope, Handled, MailReply, MailRequest, Piece, Receipt, SessionId, Waiting};
@@ -40,30 +41,40 @@ impl Leader {
 
     /// One at a time, so that none overtakes another. One that the vehicle has is still offered, in case it has lost
     /// its flash.
-    fn next_letter(&self, session: SessionId, date: WallTime) -> Option<(&Letter, &Batch)> {
+    pub(super) fn next_letter(
+        &self,
+        session: SessionId,
+        date: WallTime,
+    ) -> Option<(&Letter, &Batch)> {
         let mut letters = self.mail.boxes.letters(session);
         let next = letters.find(|(it, batch)| it.is_pending() && date < batch.heading.expires);
         next.filter(|(it, _)| it.progress.state != State::Held)
     }
 
     /// Returns false if there is no room for its result.
-    fn take_receipt(
+    pub(super) fn take_receipt(
         &mut self,
         session: SessionId,
         receipt: Receipt<'_>,
         view: &LeaderView<'_>,
     ) -> bool {
-        let Receipt { id, handled, .. } = receipt;
+        let (id, handled) = match receipt.handled {
+            Handled::Failed if self.ledger.version < GroupVersion::V4 => {
+                (receipt.id, Handled::Done)
+            }
+            handled => (receipt.id, handled),
+        };
         let (boxes, result) = (&self.mail.boxes, Bytes::copy_from_slice(receipt.result));
         let Some((letter, its)) = boxes.letters(session).find(|it| it.1.heading.id == id) else {
-            return handled != Handled::Done || self.adopt_result(session, id, result, view);
+            return !handled.is_finished()
+                || self.adopt_result(session, id, (handled, result), view);
         };
         if !is_for(receipt, letter, its) {
-            if handled != Handled::Done {
+            if !handled.is_finished() {
                 return true;
             }
             let (batch, is_pending) = (letter.batch, letter.is_pending());
-            let is_kept = self.adopt_result(session, inverted(id), result, view);
+            let is_kept = self.adopt_result(session, inverted(id), (handled, result), view);
             if is_kept && is_pending && receipt.digest.is_empty() && self.last_loss(view).is_some()
             {
                 self.reject_as_a_repeat(session, batch, view);
@@ -73,16 +84,21 @@ impl Leader {
         let (batch, state) = (letter.batch, letter.progress.state);
         let is_full = boxes.totals().bytes > MAX_BYTES_FOR_LATE_RESULTS;
         let is_of_a_lost_copy = !letter.progress.may_have_arrived
-            && matches!(handled, Handled::Received | Handled::Done)
+            && matches!(handled, Handled::Received | Handled::Done | Handled::Failed)
             && self.last_loss(view).is_some();
         match state {
             State::Abandoned if is_full => return false,
             State::Held if letter.progress.handled == Some(handled) => {}
-            _ if is_of_a_lost_copy && !letter.is_pending() && handled == Handled::Done => {
+            _ if is_of_a_lost_copy && !letter.is_pending() && handled.is_finished() => {
                 if is_full {
                     return false;
                 }
-                self.add_done_letter(session, Heading::clone(&its.heading), Some(result), view);
+                self.add_done_letter(
+                    session,
+                    Heading::clone(&its.heading),
+                    (handled, Some(result)),
+                    view,
+                );
             }
             _ => {
                 if is_of_a_lost_copy {
@@ -120,16 +136,28 @@ impl Leader {
             waiting: Waiting::default(),
             piece: None,
         };
-        let Some((letter, batch)) = self.next_letter(session, view.date) else {
+        let Some((_, batch)) = self.next_letter(session, view.date) else {
             return Some(reply.to_bytes().into());
         };
         reply.waiting = waiting(batch);
-        let (Some(offset), Some(signature), Standing::Good(record)) = (
-            request.fetch,
-            &letter.signature,
-            standing(&batch.heading.sender, cx.directory()),
-        ) else {
-            return Some(reply.to_bytes().into());
+        let offer = |offset| Some((offset, self.offer_next(session, view, cx)?));
+        let offered = request.fetch.and_then(offer);
+        reply.piece = (offered.as_ref())
+            .map(|(offset, envelope)| Piece::of(envelope, *offset, packet_bytes.into()));
+        Some(reply.to_bytes().into())
+    }
+
+    /// The next letter's envelope, which must be withheld. `None` if there is none, or its sender's record has yet to come.
+    pub(super) fn offer_next(
+        &mut self,
+        session: SessionId,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<Vec<u8>> {
+        let (letter, batch) = self.next_letter(session, view.date)?;
+        let signature = letter.signature.as_ref()?;
+        let Standing::Good(record) = standing(&batch.heading.sender, cx.directory()) else {
+            return None;
         };
         let (record, root_signature) = record.as_signed(cx.directory().group);
         let envelope = Envelope {
@@ -140,8 +168,7 @@ impl Leader {
         };
         let (envelope, batch) = (envelope.to_bytes(), letter.batch);
         self.take_step(session, batch, Step::Offer, view);
-        reply.piece = Some(Piece::of(&envelope, offset, packet_bytes.into()));
-        Some(reply.to_bytes().into())
+        Some(envelope)
     }
 }
 

@@ -33,6 +33,7 @@ impl Leader {
         let mut changes = Vec::new();
         for (letter, batch) in self.mail.boxes.letters(session) {
             if !letter.is_pending() && self.is_old(session, letter, batch, view) {
+                changes.extend(self.tally_for(letter, batch));
                 changes.push(Change::Step(session, letter.batch, Step::Forget));
                 changes.extend(self.marks_for(session, letter, batch, view));
             }

@@ -144,7 +144,7 @@ impl Leader {
         &mut self,
         session: SessionId,
         id: CommandId,
-        result: Bytes,
+        (handled, result): (Handled, Bytes),
         view: &LeaderView<'_>,
     ) -> bool {
         let boxes = &self.mail.boxes;
@@ -166,7 +166,7 @@ impl Leader {
             self.change_mail(Change::MissResult(ANY_SENDER.into(), None, None), view);
         }
         let heading = Batch::heading_without_a_sender(id, view.date);
-        self.add_done_letter(session, heading, Some(result), view);
+        self.add_done_letter(session, heading, (handled, Some(result)), view);
         true
     }
 
@@ -175,7 +175,7 @@ impl Leader {
         &mut self,
         session: SessionId,
         heading: Heading,
-        result: Option<Bytes>,
+        (handled, result): (Handled, Option<Bytes>),
         view: &LeaderView<'_>,
     ) {
         let id = heading.id;
@@ -199,7 +199,7 @@ impl Leader {
         take(self, Step::Offer);
         take(
             self,
-            Step::Receipt(Handled::Done, result.clone().unwrap_or_default()),
+            Step::Receipt(handled, result.clone().unwrap_or_default()),
         );
         if result.is_none() {
             take(self, Step::EraseResult);

@@ -1,19 +1,22 @@
 //! A leader's part in commands to vehicles. It keeps the [mailboxes](Mailboxes) as they will be once its entries
 //! commit, and judges against those. So a command is offered, or said to be cancelled, only once the log says so.
 //!
-//! This file holds and ends letters as time passes. `calls` serves senders and operators, and `delivery` vehicles.
+//! This file holds and ends letters as time passes. `calls` serves senders and operators, `delivery` vehicles, and `relay` gateways.
 
 mod calls;
 mod delivery;
 mod erasure;
 mod forgetting;
 mod lost_letters;
+mod relay;
+mod room;
+mod totals;
 
 use std::collections::BTreeMap;
 
 use directory::{Credential, Directory, Identity, Signed};
 use keys::{GroupTime, WallTime};
-use types::mail::{Sender, State};
+use types::mail::{MAX_BYTES, Sender, State};
 use wire::SessionId;
 
 use super::leader::{Leader, LeaderView};
@@ -27,9 +30,6 @@ use crate::{
     },
 };
 
-/// All of them are in each checkpoint, and a peer takes none whose state is over 48 MiB. It is room for a pending
-/// command to each of 120,000 vehicles, or for a full mailbox of short ones for each of 5,000.
-const MAX_BYTES: u64 = 32 << 20;
 /// So that a rollout which has filled the shard can still be barred for 140,000 vehicles that it has not reached.
 const MAX_BYTES_FOR_CANCELS: u64 = MAX_BYTES + (8 << 20);
 /// An abandoned letter keeps no room for a result, or `cancel --force` would free none. Beyond this, its vehicle keeps

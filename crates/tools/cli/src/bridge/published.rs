@@ -1,0 +1,199 @@
+//! The file of the commands that the bridge has published. By it the bridge keeps a vehicle's rule that none is handed
+//! over again once it has ended, whatever a stolen server or a restore offers.
+//!
+//! A vehicle keeps 32 ids and a floor. The bridge knows the date, so it keeps each id until its command has expired.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use api::commands::{Base64, CommandId};
+use authority::AtomicFile;
+use serde::{Deserialize, Serialize};
+use wire::SessionId;
+
+use crate::{cursor_file::lock_beside, times};
+
+/// After its expiry, for a result that comes late.
+const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
+/// The file is written afresh once it has twice the lines that it last began with, and this many more.
+const SPARE_LINES: usize = 10_000;
+
+/// One line of the file, in JSON. A later one for the same command takes its place.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    pub session: SessionId,
+    pub name: String,
+    pub id: CommandId,
+    pub digest: Base64,
+    pub expires_ms: u64,
+    /// It is finished, or a later one has been published.
+    pub has_ended: bool,
+}
+
+pub struct Published {
+    path: PathBuf,
+    file: File,
+    vehicles: HashMap<SessionId, Vec<Entry>>,
+    unsynced: Vec<Entry>,
+    lines_left: usize,
+    _lock: File,
+}
+
+impl Published {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let lock = lock_beside(path, "bridge")?;
+        let text = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let mut vehicles = HashMap::new();
+        // A line that a crash has torn was never synced, so nothing was published on its word.
+        let lines = text.split(|it| *it == b'\n');
+        (lines.filter_map(|it| serde_json::from_slice(it).ok()))
+            .for_each(|it| put(&mut vehicles, it));
+        let (file, lines_left) = begin_with(&mut vehicles, path)?;
+        Ok(Self {
+            path: path.into(),
+            file,
+            vehicles,
+            unsynced: Vec::new(),
+            lines_left,
+            _lock: lock,
+        })
+    }
+
+    /// Those that the broker may be keeping a command for.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.vehicles.keys().copied()
+    }
+
+    pub fn name_of(&self, session: SessionId) -> Option<&str> {
+        Some(&self.vehicles.get(&session)?.last()?.name)
+    }
+
+    pub fn find(&self, session: SessionId, id: CommandId) -> Option<&Entry> {
+        self.vehicles.get(&session)?.iter().find(|it| it.id == id)
+    }
+
+    /// Returns whether the command may be published, once [`Self::sync`] has returned.
+    pub fn admit(&mut self, entry: Entry) -> bool {
+        match self.find(entry.session, entry.id) {
+            Some(known) => !known.has_ended && known.digest.0 == entry.digest.0,
+            None => {
+                self.note(entry);
+                true
+            }
+        }
+    }
+
+    pub fn end(&mut self, session: SessionId, id: CommandId) {
+        if let Some(mut entry) = self.find(session, id).filter(|it| !it.has_ended).cloned() {
+            entry.has_ended = true;
+            self.note(entry);
+        }
+    }
+
+    fn note(&mut self, entry: Entry) {
+        self.unsynced.push(entry.clone());
+        put(&mut self.vehicles, entry);
+    }
+
+    pub fn sync(&mut self) -> anyhow::Result<()> {
+        let entries = std::mem::take(&mut self.unsynced);
+        if entries.len() > self.lines_left {
+            (self.file, self.lines_left) = begin_with(&mut self.vehicles, &self.path)?;
+        } else if !entries.is_empty() {
+            self.lines_left -= entries.len();
+            (self.file.write_all(&as_lines(entries.iter())?))
+                .and_then(|()| self.file.sync_data())
+                .with_context(|| format!("cannot write {}", self.path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+fn put(vehicles: &mut HashMap<SessionId, Vec<Entry>>, entry: Entry) {
+    let all = vehicles.entry(entry.session).or_default();
+    if let Some(known) = all.iter_mut().find(|it| it.id == entry.id) {
+        *known = entry;
+    } else {
+        all.iter_mut().for_each(|it| it.has_ended = true);
+        all.reserve_exact(1);
+        all.push(entry);
+    }
+}
+
+fn as_lines<'a>(entries: impl Iterator<Item = &'a Entry>) -> serde_json::Result<Vec<u8>> {
+    let mut lines = Vec::new();
+    for entry in entries {
+        serde_json::to_writer(&mut lines, entry)?;
+        lines.push(b'\n');
+    }
+    Ok(lines)
+}
+
+/// Drops the old entries. Gives the file, and how many lines it may gain.
+fn begin_with(
+    vehicles: &mut HashMap<SessionId, Vec<Entry>>,
+    path: &Path,
+) -> anyhow::Result<(File, usize)> {
+    let oldest = times::now().0.saturating_sub(KEPT_FOR_MS);
+    vehicles.retain(|_, all| {
+        all.retain(|it| it.expires_ms > oldest);
+        !all.is_empty()
+    });
+    let (mut draft, failed) = (AtomicFile::of(path)?, || {
+        format!("cannot write {}", path.display())
+    });
+    draft
+        .write_all(&as_lines(vehicles.values().flatten())?)
+        .with_context(failed)?;
+    draft.commit()?;
+    let file = File::options()
+        .append(true)
+        .open(path)
+        .with_context(failed)?;
+    Ok((
+        file,
+        SPARE_LINES + vehicles.values().map(Vec::len).sum::<usize>(),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_unfinished_command_is_published_again_after_a_crash() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("published");
+        let entry = |session, id| Entry {
+            session: SessionId(session),
+            name: "van".into(),
+            id: CommandId([id; 16]),
+            digest: Base64(vec![id; 8].into()),
+            expires_ms: times::now().0,
+            has_ended: false,
+        };
+        let all = [entry(1, 1), entry(1, 2), entry(2, 1)];
+        let mut published = Published::open(&path).unwrap();
+        assert_eq!(all.clone().map(|it| published.admit(it)), [true; 3]);
+        published.end(SessionId(2), CommandId([1; 16]));
+        published.sync().unwrap();
+        published.file.write_all(b"{\"sess").unwrap();
+        drop(published);
+
+        for _ in 0..2 {
+            let mut published = Published::open(&path).unwrap();
+            assert_eq!(
+                all.clone().map(|it| published.admit(it)),
+                [false, true, false]
+            );
+        }
+    }
+}
