@@ -6,6 +6,7 @@
 //! ```text
 //! vehicles ◀─ UDP ─▶ ┌──────┐ ◀─▶ storage's threads   log, segments, file copies
 //!                    │      │ ◀─▶ UDP threads         under load: reading and opening, sealing and sending
+//!                    │      │ ◀─▶ peers' thread       under load: TLS and TCP
 //!                    │ loop │ ◀─▶ handshake threads   curve arithmetic
 //!    peers ◀─ TLS ─▶ └──────┘ ◀─▶ API threads         HTTPS and signals
 //! ```
@@ -21,6 +22,7 @@ mod inbox;
 mod lives;
 mod mesh;
 mod pacer;
+mod peers;
 mod process;
 mod proof_keeper;
 mod service;

@@ -32,6 +32,7 @@ use crate::{
 
 pub const INBOX: Token = Token(0);
 pub const VEHICLES: Token = Token(1);
+pub const PEERS: Token = Token(2);
 
 /// How soon a server that is out of service notices that its disk works.
 const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -3,8 +3,6 @@
 use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
 
 use api::Replicas;
-use bytes::Bytes;
-use directory::ServerId;
 use rand::{TryRngCore, rngs::OsRng};
 use server::{Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup};
 use storage::Storage;
@@ -17,14 +15,12 @@ use crate::{
     inbox::Input,
     mesh::{self, Members, Mesh, copies},
     pacer::NextTurn,
-    process::{INBOX, Process, VEHICLES},
+    peers::{Arrivals, Conditions, Peers},
+    process::{PEERS, Process, VEHICLES},
 };
 
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
-/// Peers' frames are work that is nearly done, so they must not get less of a turn than new datagrams. This
-/// many shares of a link hold as much as a turn's datagrams can.
-const MAX_PEER_ROUNDS: usize = 20;
 
 pub enum Ended {
     Stopped,
@@ -36,14 +32,14 @@ pub struct Service<'p> {
     process: &'p mut Process,
     server: Server,
     // Dropped before the storage, so that peers hear at once, and no copy keeps it waiting.
-    mesh: Mesh,
+    peers: Peers,
     workers: Workers,
     storage: Storage,
 
     access: Arc<Access>,
     out: Outbox,
     inputs: Vec<Input>,
-    frames: Vec<(ServerId, Bytes)>,
+    arrivals: Arrivals,
     unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
     requests: u64,
     turns: u64,
@@ -84,11 +80,10 @@ impl<'p> Service<'p> {
         let source = storage.copy_source();
         let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));
         let listener = process.peer_listener.try_clone()?;
-        let mesh = Mesh::new(
-            process.endpoint.clone(),
-            listener,
-            copies,
-            process.pacer.registry(),
+        let peers = Peers::start(
+            |registry| Mesh::new(process.endpoint.clone(), listener, copies, registry),
+            (process.pacer.registry(), PEERS),
+            process.inbox.sender(),
         )?;
         let workers = Workers::start(tuning.handshake_threads, &process.inbox.sender())?;
 
@@ -105,12 +100,12 @@ impl<'p> Service<'p> {
             access: process.follow_access(&server),
             process,
             server,
-            mesh,
+            peers,
             workers,
             storage,
             out: Outbox::default(),
             inputs: Vec::new(),
-            frames: Vec::new(),
+            arrivals: Arrivals::default(),
             unanswered: HashMap::new(),
             requests: 0,
             turns: 0,
@@ -133,7 +128,7 @@ impl<'p> Service<'p> {
             let datagrams_since = self.process.vehicles.waiting_since().unwrap_or(now);
             self.server
                 .on_input_delay(now, now - began.min(datagrams_since));
-            behind_since = self.mesh.is_backed_up().then_some(began);
+            behind_since = self.peers.is_backed_up().then_some(began);
             let has_ended = self.has_ended();
             // Whoever has the socket next must be woken by it.
             let doze_until = if has_ended {
@@ -158,9 +153,9 @@ impl<'p> Service<'p> {
                 pacer, vehicles, ..
             } = self.process;
             pacer.wait(next, self.server.rest(), |event| match event.token() {
-                INBOX => {}
                 VEHICLES => vehicles.note_readable(),
-                _ => self.mesh.note(event),
+                PEERS => self.peers.note_ready(),
+_ => {}
             })?;
         }
     }
@@ -184,7 +179,9 @@ impl<'p> Service<'p> {
         let takes_readings = now >= self.cpu_read_at + READ_CPU_EVERY;
         if takes_readings {
             self.cpu_read_at = now;
-            self.server.on_cpu_time(now, self.process.pacer.cpu_time());
+            let cpu = self.process.pacer.cpu_time();
+            self.server.on_cpu_time(now, cpu);
+            self.peers.on_cpu_time(now, cpu.used);
             self.process.api.pace_dials(self.server.needs_the_cpu());
             (self.server).on_bytes_copied(self.storage.copy_source().bytes_copied());
             (self.server).on_copies(self.storage.copy_source().take_uncounted());
@@ -299,7 +296,7 @@ impl<'p> Service<'p> {
                 counters: api::Counters {
                     server: self.server.counters().clone(),
                     socket: self.process.vehicles.counters(),
-                    peers: self.mesh.counters(),
+                    peers: self.peers.counters(),
                     storage: self.storage.status(),
                     turns: self.turns,
                     process: self.process.counters(),
@@ -320,18 +317,12 @@ impl<'p> Service<'p> {
     }
 
     fn receive_frames(&mut self) {
-        for _ in 0..MAX_PEER_ROUNDS {
-            self.mesh
-                .receive(clock::now(), |from, frame| self.frames.push((from, frame)));
-            if !self.mesh.is_backed_up() {
-                break;
-            }
-        }
+        self.peers.receive(&mut self.arrivals);
         let now = clock::now();
-        for (from, frame) in self.frames.drain(..) {
+        for (from, frame) in self.arrivals.frames.drain(..) {
             self.server.on_frame(now, from, frame, &mut self.out);
         }
-        for peer in self.mesh.take_hung_up() {
+        for peer in self.arrivals.hung_up.drain(..) {
             self.server.on_connection_closed(now, peer);
         }
     }
@@ -357,23 +348,20 @@ impl<'p> Service<'p> {
             );
         }
         if let Some(directory) = directory.take() {
-            self.mesh.set_members(
-                Members::new(&directory.layout, &directory.signed.credentials),
-                now,
-            );
+            let members = Members::new(&directory.layout, &directory.signed.credentials);
+            self.peers.set_members(members);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {
             self.storage.write(batch);
         }
 
-        for (to, frame) in frames.drain(..) {
-            self.mesh.send(to, frame.into(), now);
-        }
-        self.mesh.allow(self.server.congestion_allowance());
-        self.mesh.set_sending_bulk(self.server.is_sending_bulk());
-        self.mesh.flush(now);
-        for peer in self.mesh.take_first_dials() {
+        let conditions = Conditions {
+            allowance: self.server.congestion_allowance(),
+            is_sending_bulk: self.server.is_sending_bulk(),
+        };
+        let frames = frames.drain(..).map(|(to, frame)| (to, frame.into()));
+        for peer in self.peers.send(frames, conditions) {
             self.server.on_connecting(now, peer);
         }
         self.process.vehicles.send(replies);
@@ -410,13 +398,13 @@ impl<'p> Service<'p> {
     }
 
     fn is_backed_up(&self) -> bool {
-        self.mesh.is_backed_up() || self.process.vehicles.is_backed_up()
+        self.peers.is_backed_up() || self.process.vehicles.is_backed_up()
     }
 
     fn next_turn(&self, due: Duration) -> NextTurn {
         if self.is_backed_up() {
             NextTurn::AtOnce
-        } else if self.mesh.wants_a_turn() || due <= self.turn_ended_at {
+        } else if self.peers.wants_a_turn() || due <= self.turn_ended_at {
             // Paced: strangers at the peer port must not be able to make us spin.
             NextTurn::Soon
         } else {

@@ -124,7 +124,9 @@ impl Mesh {
         })
     }
 
-    pub fn set_members(&mut self, members: Members, now: Duration) {
+    /// Returns the peers that it cuts off.
+    pub fn set_members(&mut self, members: Members, now: Duration) -> Vec<ServerId> {
+        let mut cut = Vec::from_iter(members.removed.iter().copied());
         // A copy does not remember its peer's certificate, but it takes up where it left off.
         let before = self.endpoint.members();
         let is_revoking = members.revoked != before.revoked || members.serials != before.serials;
@@ -143,9 +145,15 @@ impl Mesh {
             .collect();
         for (key, why) in refused {
             // One stripe takes the others with it.
-            self.links.get(key).inspect(|link| link.discard_unsent());
+            if let Some(link) = self.links.get(key)
+                && let Stage::Open(id) = link.stage
+            {
+                link.discard_unsent();
+                cut.push(id);
+            }
             self.close(key, &why, now);
         }
+        cut
     }
 
     /// Gives every peer this much longer to answer. To replace links that are only late would take a handshake
