@@ -19,6 +19,7 @@ mod schedule;
 mod seeds;
 mod series;
 mod store_key;
+mod verified;
 mod wall_time;
 mod window;
 
@@ -31,6 +32,7 @@ pub use schedule::{GroupTime, Schedule};
 pub use seeds::{GroupSecret, HandshakeSeed, Seeds};
 pub use series::{SeriesSecret, WrappedSecret};
 pub use store_key::{SeriesRank, StoreCertificate, StoreKey, StoreTag, StoreTerms};
+pub use verified::Verified;
 pub use wall_time::{ClockOffset, WallTime};
 pub use window::{Sighting, Window};
 pub use wire::Greeted;

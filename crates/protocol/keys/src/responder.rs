@@ -6,21 +6,24 @@ use std::{
 };
 
 use aws_lc_rs::constant_time;
-use wire::{Cookie, Greeted, Hello, Reply, RootPublic, Secret, SignedHandshakeKey, Unwelcome};
+use wire::{
+    Cookie, Greeted, GreetingKey, Hello, Reply, RootPublic, Secret, SignedHandshakeKey, Unwelcome,
+    VehicleCertificate,
+};
 
-use crate::{GroupSecret, GroupTime, Seeds};
+use crate::{GroupSecret, GroupTime, Seeds, Verified};
 
 /// A cookie is good in its own minute of group time and those either side, whichever server made it.
 const COOKIE_MS: u64 = 60_000;
 
 /// The servers' side of the handshake, for one series. Cheap to clone for each worker thread.
 #[derive(Clone, Debug)]
-pub struct Responder(Arc<Keys>);
+pub struct Responder(Arc<Keys>, Verified);
 
 #[derive(Debug)]
 struct Keys {
     issuers: Vec<RootPublic>,
-    private: Secret,
+    private: GreetingKey,
     public: SignedHandshakeKey,
     rollovers: Vec<SignedHandshakeKey>,
     cookie: Secret,
@@ -53,13 +56,22 @@ impl Responder {
         issuers: Vec<RootPublic>,
         rollovers: Vec<SignedHandshakeKey>,
     ) -> Self {
-        Self(Arc::new(Keys {
-            issuers,
-            rollovers,
-            private: secret.handshake_key(&seeds.handshake.seed),
-            public: *seeds.handshake_key(),
-            cookie: secret.derive("cookie", &seeds.handshake.seed, &[]),
-        }))
+        Self(
+            Arc::new(Keys {
+                issuers,
+                rollovers,
+                private: GreetingKey::new(secret.handshake_key(&seeds.handshake.seed)),
+                public: *seeds.handshake_key(),
+                cookie: secret.derive("cookie", &seeds.handshake.seed, &[]),
+            }),
+            Verified::default(),
+        )
+    }
+
+    /// Has it share `verified`, which outlasts changes of keys and issuers.
+    #[must_use]
+    pub fn remembering(self, verified: &Verified) -> Self {
+        Self(self.0, verified.clone())
     }
 
     /// The refusals that cost nothing, and so need not wait for a worker.
@@ -75,14 +87,12 @@ impl Responder {
     /// randomness each time.
     pub fn greet(&self, hello: &Hello, ephemeral: Secret) -> Result<Greeted, Refusal> {
         self.check_series(hello)?;
-        let signer = |issuer| {
-            self.0
-                .issuers
-                .iter()
-                .copied()
-                .find(|key| [key.issuer(), key.issuer().provisional()].contains(&issuer))
+        let is_trusted = |it: &VehicleCertificate| {
+            (self.0.issuers.iter())
+                .find(|key| [key.issuer(), key.issuer().provisional()].contains(&it.issuer))
+                .is_some_and(|key| self.1.is_signed_by(it, key))
         };
-        Ok(hello.greet(&self.0.private, signer, ephemeral)?)
+        Ok(hello.greet(&self.0.private, is_trusted, ephemeral)?)
     }
 
     /// The reply to a hello of an older series. A vehicle knows only the root that follows its own, so one

@@ -14,8 +14,8 @@ use zeroize::Zeroizing;
 
 use crate::{
     Buffer, BusyReason, Cookie, Credentials, Grant, HELLO_BYTES, Issuer, KeyId, Kind,
-    MIN_PATH_BYTES, Malformed, Outcome, PrivateKey, PublicKey, Reply, RootPublic, Secret,
-    SessionId, SignedHandshakeKey, Tag, Unreadable, VehicleCertificate, noise, reader::Reader,
+    MIN_PATH_BYTES, Malformed, Outcome, PrivateKey, PublicKey, Reply, Secret, SessionId,
+    SignedHandshakeKey, Tag, Unreadable, VehicleCertificate, noise, reader::Reader,
 };
 
 const _: () = assert!(HELLO_BYTES == 1 + KeyId::BYTES + 16 + MESSAGE_1_BYTES);
@@ -64,30 +64,26 @@ impl Hello {
             .expect("the message ends in a tag"))
     }
 
-    /// Does all of a server's curve work. `signer` finds the key of an issuer that may enrol vehicles.
+    /// Does all of a server's curve work. `is_trusted` says whether an issuer that may enrol vehicles has
+    /// [signed](VehicleCertificate::verify) the certificate.
     /// `ephemeral` must be fresh randomness, even for a hello seen before: it alone keeps two welcomes
     /// from sharing a key and nonce.
     pub fn greet(
         &self,
-        handshake_key: &Secret,
-        signer: impl FnOnce(Issuer) -> Option<RootPublic>,
+        handshake_key: &GreetingKey,
+        is_trusted: impl FnOnce(&VehicleCertificate) -> bool,
         ephemeral: Secret,
     ) -> Result<Greeted, Unwelcome> {
-        let mut noise = noise::start(
-            self.key,
-            noise::Key::private(handshake_key.clone()),
-            ephemeral,
-            None,
-        );
+        let mut noise = noise::start(self.key, handshake_key.0.clone(), ephemeral, None);
         let mut claim = [0; CLAIM_BYTES];
         noise
             .read_message(&self.message, &mut claim)
             .map_err(|_| Unwelcome::Forged)?;
         let certificate = Self::certificate(&noise, &claim).ok_or(Unwelcome::Forged)?;
         // Before message 2, so that a stranger costs two curve operations less than a vehicle.
-        signer(certificate.issuer)
-            .and_then(|key| certificate.verify(&key).ok())
-            .ok_or(Unwelcome::Stranger)?;
+        if !is_trusted(&certificate) {
+            return Err(Unwelcome::Stranger);
+        }
 
         let mut message = [0; MESSAGE_2_BYTES];
         noise
@@ -110,6 +106,22 @@ impl Hello {
             issuer: Issuer(fields.array().ok()?),
             signature: fields.array().ok()?,
         })
+    }
+}
+
+/// The private half of a handshake key, with the curve work that every hello would repeat already done.
+pub struct GreetingKey(noise::Key);
+
+impl GreetingKey {
+    /// Keep it for as long as the key is in use.
+    pub fn new(private: Secret) -> Self {
+        Self(noise::Key::private(private))
+    }
+}
+
+impl fmt::Debug for GreetingKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("GreetingKey(..)")
     }
 }
 

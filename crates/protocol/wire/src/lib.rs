@@ -51,7 +51,7 @@ pub use credentials::{BadCredentials, Credentials, CredentialsVersion};
 pub use datagram::Datagram;
 pub use epoch::{Clock, Epoch};
 pub use extras::{Age, BadExtras, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES};
-pub use handshake::{Greeted, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
+pub use handshake::{Greeted, GreetingKey, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use handshake_key::{KeyId, SignedHandshakeKey};
 pub use identity::{Fingerprint, Issuer, PublicKey, RootPublic, Untrusted, VehicleCertificate};
 pub use kind::Kind;

@@ -69,8 +69,8 @@ fn one_of_each_kind() -> Vec<Vec<u8>> {
     let length = hello.write(&mut buffer);
     let greeted = hello
         .greet(
-            &Secret::new([2; 32]),
-            |_| Some(credentials.handshake_key.root),
+            &wrenfield_wire::GreetingKey::new(Secret::new([2; 32])),
+            |it| it.verify(&credentials.handshake_key.root).is_ok(),
             Secret::new([3; 32]),
         )
         .unwrap();

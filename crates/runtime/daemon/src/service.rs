@@ -155,7 +155,7 @@ impl<'p> Service<'p> {
             pacer.wait(next, self.server.rest(), |event| match event.token() {
                 VEHICLES => vehicles.note_readable(),
                 PEERS => self.peers.note_ready(),
-_ => {}
+                _ => {}
             })?;
         }
     }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use keys::{PassKey, Refusal, Responder};
+use keys::{PassKey, Refusal, Responder, Verified};
 use rand::CryptoRng;
 use wire::{Greeted, Hello, Secret, Tag, Unwelcome};
 
@@ -53,6 +53,7 @@ impl Handshake {
 #[derive(Default)]
 pub(super) struct Greeter {
     admission: Admission,
+    verified: Verified,
     /// The hellos being worked on. A vehicle repeats its hello when the queue is long, and working on
     /// each copy would make the queue longer still. An attacker's copy comes from another address.
     working_on: BTreeSet<(SocketAddr, Tag)>,
@@ -109,11 +110,10 @@ impl Greeter {
             admitted => admitted?,
         };
         self.working_on.insert(name);
-        let (responder, ephemeral) = (responder.clone(), Secret::random(rng));
         Ok(Handshake {
-            responder,
+            responder: responder.clone().remembering(&self.verified),
             hello,
-            ephemeral,
+            ephemeral: Secret::random(rng),
             path,
             place,
         })
