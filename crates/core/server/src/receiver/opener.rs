@@ -35,8 +35,13 @@ pub(super) enum Arrival {
     Hello(Box<Hello>),
     /// For the list of addresses, with its echo.
     ListRequest(u64),
-    /// Its sender gets a hint that it should shake hands again.
-    Expired(Dropped, Tag, KeyId),
+    /// Its sender may get a [hint](super::hints) that it should shake hands again.
+    Expired {
+        reason: Dropped,
+        tag: Tag,
+        key: KeyId,
+        ticket: u64,
+    },
     Dropped(Dropped),
 }
 
@@ -116,7 +121,12 @@ fn open_packet(
     came_at: Duration,
     batch: &mut OpenedBatch,
 ) -> Arrival {
-    let expired = |reason| Arrival::Expired(reason, sealed.tag, keyring.key_id());
+    let expired = |reason| Arrival::Expired {
+        reason,
+        tag: sealed.tag,
+        key: keyring.key_id(),
+        ticket: u128::from_le_bytes(sealed.ticket.sealed) as u64,
+    };
     let Opened {
         session,
         generation,
