@@ -54,6 +54,11 @@ impl Window {
         }
     }
 
+    /// For a packet that is about to be sighted. The maps cannot prefetch, but lookups that follow each other closely overlap.
+    pub fn warm(&self, tag: Tag) {
+        std::hint::black_box([&self.older, &self.newer].map(|it| it.contains_key(&tag.short())));
+    }
+
     fn age(&mut self, now: Duration) {
         let age = now.saturating_sub(self.newer_since);
         if age < self.span && self.newer.len() < self.capacity {

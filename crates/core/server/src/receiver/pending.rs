@@ -232,6 +232,14 @@ impl Pending {
         prefetch(slice::from_ref(&self.chains[chain_of(session)]));
     }
 
+    /// The second step, once the first has had time: for the link that its chain begins with.
+    pub fn prefetch_link(&self, session: SessionId) {
+        let at = self.chains[chain_of(session)].wrapping_sub((self.first_id + 1) as Link);
+        if let Some(link) = self.links.get(at as usize) {
+            prefetch(slice::from_ref(link));
+        }
+    }
+
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Slot> {
         self.slots
             .get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)

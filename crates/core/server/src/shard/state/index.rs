@@ -87,16 +87,16 @@ impl Index {
         };
         memtable
             .entries()
-            .for_each(|(number, entry)| index.add(number, entry, |_| None));
+            .for_each(|(number, entry)| index.add(number, entry, |_| Vec::new()));
         index
     }
 
-    /// `judged` gives the latest position that this leader has worked out for a session, if the entry is its own.
+    /// `judged` gives the latest position that this leader has worked out for each session, if the entry is its own.
     pub fn add(
         &mut self,
         number: u32,
         entry: &[u8],
-        judged: impl Fn(SessionId) -> Option<Position>,
+        judged: impl FnOnce(&[SessionId]) -> Vec<Option<Position>>,
     ) {
         prefetch(entry);
         let Records { time, reports, .. } = Records::of(entry).expect("it was applied");
@@ -108,6 +108,7 @@ impl Index {
             Some((offset, id))
         }));
         let mut absent = Vec::from_iter(records.iter().map(|it| it.1));
+        let mut judged = judged(&absent).into_iter();
         absent.retain(|id| self.sessions.get(*id).is_none());
         absent.dedup();
         self.make_room_for(&absent, number);
@@ -120,7 +121,7 @@ impl Index {
                     Link::default(),
                 )
             });
-            session.apply_judged(&record, time, judged(id));
+            session.apply_judged(&record, time, judged.next().flatten());
             self.places.push_back(Place {
                 entry: number,
                 offset: offset as u32,
@@ -341,7 +342,7 @@ mod tests {
                 reports: Run::append(reports.iter().map(|it| &it[..]), &mut run),
             });
             let entry = draft.finish();
-            index.add(memtable.push(entry.clone()), &entry, |_| None);
+            index.add(memtable.push(entry.clone()), &entry, |_| Vec::new());
         }
     }
 

@@ -3,7 +3,7 @@
 //! Changes come and go in order, so they are a queue, and to let go of an entry's costs nothing. Each is chained to the
 //! last one that fell in its bucket. In a hash map, every report waited for memory to go in, and again to come out.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, slice};
 
 use wire::SessionId;
 
@@ -12,8 +12,8 @@ use crate::{prefetch::prefetch, shard::state::session::Session};
 
 /// Enough for a quiet shard. They double as needed, and the bound on what is uncommitted bounds them.
 const MIN_BUCKETS: usize = 64;
-/// With their changes, at most 350 kB. More would not stay in the cache.
-const MAX_PREFETCHED_BUCKETS: usize = 8192;
+/// Enough to keep memory busy, and few enough to stay in the nearest cache.
+const LOOKUPS_AT_ONCE: usize = 64;
 
 /// Changes are numbered from 1.
 type Number = u64;
@@ -80,14 +80,20 @@ impl Changes {
         prefetch(&self.buckets[self.bucket(id)..][..1]);
     }
 
-    /// For when an entry's sessions are all about to be looked up. They have left the cache since.
-    pub fn prefetch_all(&self) {
-        let (front, back) = self.queue.as_slices();
-        if self.buckets.len() <= MAX_PREFETCHED_BUCKETS {
-            prefetch(&self.buckets);
-            prefetch(front);
-            prefetch(back);
+    /// The second step, once the first has had time: for the change that its bucket names.
+    pub fn prefetch_change(&self, id: SessionId) {
+        if let Some(change) = self.numbered(self.buckets[self.bucket(id)]) {
+            prefetch(slice::from_ref(change));
         }
+    }
+
+    /// [`Self::get`] for all of an entry's sessions, whose changes have left the cache since they were made.
+    pub fn get_all(&self, ids: &[SessionId]) -> impl Iterator<Item = Option<&Session>> {
+        ids.chunks(LOOKUPS_AT_ONCE).flat_map(|some| {
+            some.iter().for_each(|&id| self.prefetch(id));
+            some.iter().for_each(|&id| self.prefetch_change(id));
+            some.iter().map(|&id| self.get(id))
+        })
     }
 
     /// `None` if it has been released.

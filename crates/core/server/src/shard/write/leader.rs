@@ -52,6 +52,8 @@ use crate::{
 
 /// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.
 const MAX_WITHHELD: usize = 200_000;
+/// What is fetched for this many stays in the nearest cache until it is used.
+const JUDGED_AT_ONCE: usize = 64;
 
 pub(crate) struct Leader {
     pub term: u64,
@@ -232,13 +234,12 @@ impl Leader {
     ) -> Option<ResponseBody> {
         self.update_admission(view);
         let batch = Forwarded::collect_from(batch);
-        for id in batch.iter().map(Forwarded::session) {
-            view.index.prefetch(id);
-            self.changes.prefetch(id);
-        }
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         let mut mail = Vec::new();
-        for forwarded in batch {
+        for (nth, &forwarded) in batch.iter().enumerate() {
+            if nth % JUDGED_AT_ONCE == 0 {
+                self.prefetch(&batch[nth..batch.len().min(nth + JUDGED_AT_ONCE)], view);
+            }
             load.bulk_bytes += (forwarded.bulk_bytes() * (directory::REPLICAS - 1)) as u64;
             let decided = match forwarded {
                 // Its receiver has a false directory.
@@ -319,6 +320,17 @@ impl Leader {
             lag_ms,
             mail: Vec::new(),
         })
+    }
+
+    /// Has the lookups for these wait for memory together, and not one after another.
+    fn prefetch(&self, some: &[Forwarded<'_>], view: &LeaderView<'_>) {
+        let ids = || some.iter().map(Forwarded::session);
+        for id in ids() {
+            view.index.prefetch(id);
+            self.changes.prefetch(id);
+        }
+        ids().for_each(|id| self.meter.warm(id));
+        ids().for_each(|id| self.changes.prefetch_change(id));
     }
 
     /// Takes a packet or a hello, or says how long its vehicle should wait.
@@ -550,9 +562,10 @@ impl Leader {
     }
 
     /// Says where each session will stand, if it has changes that have yet to be released.
-    pub fn judged_positions(&self) -> impl Fn(SessionId) -> Option<wire::Position> {
-        self.changes.prefetch_all();
-        |id| self.changes.get(id).map(|session| session.position)
+    pub fn judged_positions(&self, ids: &[SessionId]) -> Vec<Option<wire::Position>> {
+        let mut positions = Vec::with_capacity(ids.len());
+        (self.changes.get_all(ids)).for_each(|it| positions.push(it.map(|it| it.position)));
+        positions
     }
 
     pub(super) fn change(&mut self, id: SessionId, session: Session) {

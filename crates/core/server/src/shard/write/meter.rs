@@ -36,6 +36,11 @@ impl Meter {
         }
     }
 
+    /// For a session that is about to be judged. The map cannot prefetch, but lookups that follow each other closely overlap.
+    pub fn warm(&self, session: SessionId) {
+        std::hint::black_box(self.reports.contains_key(&session));
+    }
+
     /// How long the session must wait, if it is over its quota. A packet is taken whole or not at all,
     /// so the last that is taken may overdraw the bucket, and the wait makes up for that.
     pub fn wait(&self, session: SessionId, now: Duration) -> Option<Duration> {
