@@ -44,6 +44,11 @@ pub struct Config {
     // front. See journal/router.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind_router: Option<Routers>,
+    /// The network interface on which to take vehicles' datagrams by AF_XDP, past the kernel's IP and UDP.
+    // Off by default, since it needs privileges, and passes by the firewall and the routes. Turn it on for a server
+    // that is short of CPU or is flooded. See journal/af-xdp.md, which has its gains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub xdp_interface: Option<String>,
     #[serde(default)]
     pub tuning: Tuning,
     /// From the [`ANYCAST_FILE`] beside this one, if there is one.
@@ -185,6 +190,13 @@ impl Config {
         }
     }
 
+    /// The addresses at which vehicles are known to reach it.
+    pub fn vehicles_addresses(&self) -> Vec<IpAddr> {
+        let own = [self.listen.vehicles.ip(), self.listen.peers.ip()];
+        let own = own.into_iter().find(|it| !it.is_unspecified());
+        self.anycast.ips().chain(own).collect()
+    }
+
     /// The source of connections to peers. The kernel might choose an anycast address, whose replies go elsewhere.
     pub fn source_address(&self) -> Option<IpAddr> {
         let own = self.listen.peers.ip();
@@ -254,6 +266,10 @@ impl Config {
                 "list the routers in behind_router.addresses, or delete that table to answer vehicles directly",
             ),
             (
+                self.xdp_interface.is_none() || !self.vehicles_addresses().is_empty(),
+                "xdp_interface takes only datagrams to known addresses, so name one in listen.vehicles",
+            ),
+            (
                 self.behind_router.is_none() || self.anycast.is_empty(),
                 "a server behind a router hears nobody else; delete the table behind_router, or the anycast.toml beside this file",
             ),
@@ -317,6 +333,19 @@ mod tests {
 
         let unit = include_str!("../../../../deploy/wrenfield.service");
         assert!(unit.contains(&format!("\nTimeoutStopSec={}\n", routed + 10)));
+    }
+
+    #[test]
+    fn af_xdp_needs_an_address_to_take() {
+        let text = format!("xdp_interface = 'eth0'{SHORTEST}");
+        assert!(
+            load(&text)
+                .unwrap_err()
+                .to_string()
+                .contains("listen.vehicles")
+        );
+        let config = load(&text.replace("0.0.0.0:7101", "192.0.2.1:7101")).unwrap();
+        assert_eq!(config.vehicles_addresses(), [IpAddr::from([192, 0, 2, 1])]);
     }
 
     #[test]

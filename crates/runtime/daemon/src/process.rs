@@ -27,7 +27,7 @@ use crate::{
     mesh::{Endpoint, copies::Dialler},
     pacer::{NextTurn, Pacer},
     proof_keeper::ProofKeeper,
-    vehicles::{SelfProbe, VehicleSocket},
+    vehicles::{Bypass, SelfProbe, VehicleSocket},
 };
 
 pub const INBOX: Token = Token(0);
@@ -109,7 +109,11 @@ impl Process {
         let inbox = Inbox::new(Waker::new(pacer.registry(), INBOX)?);
         let routers = config.behind_router.as_ref();
         let (bound, probe) = (config.vehicles_socket(), SelfProbe::new(&founding, id));
-        let vehicles = VehicleSocket::bind(bound, routers, probe, &inbox.sender())
+        let bypass = config.xdp_interface.as_deref().map(|interface| Bypass {
+            interface,
+            addresses: config.vehicles_addresses(),
+        });
+        let vehicles = VehicleSocket::bind(bound, routers, bypass, probe, &inbox.sender())
             .map_err(failed("vehicles", bound))?;
         let peer_listener = bind(listen.peers).map_err(failed("peers", listen.peers))?;
         let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
@@ -168,11 +172,11 @@ impl Process {
     }
 
     pub fn host_counters(&self) -> HostCounters {
-        let socket = self.vehicles.socket();
+        let socket = &self.vehicles.port().socket;
         HostCounters {
             receive_buffer_bytes: socket.receive_buffer_bytes().unwrap_or(0) as u64,
             send_buffer_bytes: socket.send_buffer_bytes().unwrap_or(0) as u64,
-            kernel_dropped: socket.kernel_drops().unwrap_or(0).into(),
+            kernel_dropped: self.vehicles.port().kernel_drops(),
             max_open_files: descriptors::limit(),
             log_lines_dropped: host::stderr::dropped_lines(),
             no_restart_proof: self.proofs.trouble(),

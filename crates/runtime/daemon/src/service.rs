@@ -294,7 +294,7 @@ impl<'p> Service<'p> {
                 },
                 directory: self.server.directory().clone(),
                 counters: api::Counters {
-                    server: self.server.counters().clone(),
+                    server: self.server_counters(),
                     socket: self.process.vehicles.counters(),
                     peers: self.peers.counters(),
                     storage: self.storage.status(),
@@ -304,6 +304,19 @@ impl<'p> Service<'p> {
                 },
             }),
         }
+    }
+
+    /// With the junk that never reached it.
+    fn server_counters(&self) -> server::Counters {
+        let mut counters = self.server.counters().clone();
+        if let junk @ 1.. = self.process.vehicles.port().junk_drops() {
+            counters.datagrams += junk;
+            *counters
+                .dropped
+                .entry(server::Dropped::Malformed)
+                .or_default() += junk;
+        }
+        counters
     }
 
     /// From the server's own directory, which may be later than the last one that it handed out.

@@ -14,6 +14,9 @@ pub const BATCH: usize = 64;
 const MAX_GSO_DATAGRAMS: usize = 64;
 const MAX_GSO_BYTES: usize = 65_000;
 
+/// An Ethernet address.
+pub type Mac = [u8; 6];
+
 /// The datagrams of the latest receive.
 pub struct Incoming {
     max_datagram_bytes: usize,
@@ -26,6 +29,7 @@ pub(crate) struct Arrival {
     pub from: SocketAddr,
     pub to: Option<IpAddr>,
     pub received_at: Option<Duration>,
+    pub last_hop: Option<Mac>,
     pub bytes: Range<usize>,
     pub truncated: bool,
 }
@@ -38,6 +42,8 @@ pub struct Datagram<'a> {
     pub to: Option<IpAddr>,
     /// By the wall clock and since 1970, if the socket has [`timestamps`](crate::Options::timestamps).
     pub received_at: Option<Duration>,
+    /// The neighbour that it came through, if it came by [AF_XDP](crate::xdp).
+    pub last_hop: Option<Mac>,
     pub bytes: &'a [u8],
     /// It was too long, and `bytes` is only its start.
     pub truncated: bool,
@@ -77,6 +83,7 @@ impl Incoming {
             from: arrival.from,
             to: arrival.to,
             received_at: arrival.received_at,
+            last_hop: arrival.last_hop,
             bytes: &self.slots[arrival.bytes.start..]
                 [..arrival.bytes.len().min(self.max_datagram_bytes)],
             truncated: arrival.truncated || arrival.bytes.len() > self.max_datagram_bytes,

@@ -1,4 +1,4 @@
-//! Batched UDP system calls (Linux), and the PROXY header that routers and servers exchange.
+//! Batched UDP system calls (Linux), AF_XDP beside them, and the PROXY header that routers and servers exchange.
 //!
 //! ```
 //! use std::time::Duration;
@@ -20,6 +20,7 @@ pub mod proxy;
 mod socket;
 #[allow(unsafe_code)]
 mod sys;
+pub mod xdp;
 
-pub use batch::{BATCH, Datagram, Incoming, Outgoing};
+pub use batch::{BATCH, Datagram, Incoming, Mac, Outgoing};
 pub use socket::{Options, Sent, Socket};

@@ -46,6 +46,7 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
                 from: envelope.address.read(),
                 to: control.destination(),
                 received_at,
+                last_hop: None,
                 bytes: start + offset..start + length.min(offset + each),
                 truncated: header.msg_hdr.msg_flags & libc::MSG_TRUNC != 0,
             }));

@@ -248,6 +248,7 @@ impl Provisioner {
             founding_file: FOUNDING_FILE.into(),
             dial_from: server.dial_from,
             listen: server.listen,
+            xdp_interface: None,
             behind_router: plan.router.as_ref().map(|at| config::server::Routers {
                 addresses: at.sources(),
                 reply_singly: false,

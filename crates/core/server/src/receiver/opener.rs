@@ -86,13 +86,14 @@ impl Opener {
     }
 
     /// Adds a datagram to `batch`. It `waited` from when it reached this machine until now, by the server's clock.
+    /// Returns whether it is an authentic packet.
     pub fn open(
         &self,
         waited: Range<Duration>,
         path: ReturnPath,
         datagram: &[u8],
         batch: &mut OpenedBatch,
-    ) {
+    ) -> bool {
         let arrival = match Datagram::parse(datagram) {
             Ok(Datagram::Packet(sealed)) => match (&self.keyring, self.group_time(waited.end)) {
                 (Some(keyring), Some(time)) => {
@@ -105,7 +106,9 @@ impl Opener {
             Err(Malformed::Oversized) => Arrival::Dropped(Dropped::Oversized),
             Ok(_) | Err(_) => Arrival::Dropped(Dropped::Malformed),
         };
+        let is_authentic = matches!(arrival, Arrival::Packet(_));
         batch.datagrams.push((path, arrival));
+        is_authentic
     }
 
     /// A ticket's age is checked only here, so a thread that was paused must not go by the time before.

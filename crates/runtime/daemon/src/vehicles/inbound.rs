@@ -16,7 +16,7 @@ use udp::{
     proxy::{self, Message},
 };
 
-use super::{SelfProbe, WORTH_A_THREAD, helper::Helper};
+use super::{Port, SelfProbe, WORTH_A_THREAD, helper::Helper};
 use crate::{clock, inbox};
 
 /// Opening a packet costs about twice what the loop then spends on it, so more readers would only wait.
@@ -65,25 +65,32 @@ struct Reader {
     busy_since: Option<Duration>,
 }
 
-/// One thread's access to the socket.
+/// One thread's access to the port.
 struct Source {
-    socket: Arc<udp::Socket>,
+    sorter: Sorter,
+    incoming: Incoming,
+}
+
+/// Tells vehicles' datagrams from the others.
+struct Sorter {
+    port: Arc<Port>,
     routers: Option<Vec<IpAddr>>,
     probe: SelfProbe,
-    incoming: Incoming,
 }
 
 impl Inbound {
     pub fn start(
-        socket: &Arc<udp::Socket>,
+        port: &Arc<Port>,
         routers: Option<Vec<IpAddr>>,
         probe: SelfProbe,
         inbox: &inbox::Sender,
     ) -> io::Result<Self> {
         let source = || Source {
-            socket: socket.clone(),
-            routers: routers.clone(),
-            probe,
+            sorter: Sorter {
+                port: port.clone(),
+                routers: routers.clone(),
+                probe,
+            },
             incoming: Incoming::new(SLOT_BYTES),
         };
         let readers = (0..READERS).map(|_| {
@@ -204,38 +211,33 @@ impl Source {
     fn read(&mut self, batch: &mut Batch) {
         // Taken, so that no idle batch keeps old keys.
         let opener = mem::take(&mut batch.opener);
-        (
-            batch.datagrams,
-            batch.not_from_router,
-            batch.bad_proxy_header,
-        ) = (0, 0, 0);
+        (batch.not_from_router, batch.bad_proxy_header) = (0, 0);
         batch.probes.clear();
         batch.self_probes.clear();
         batch.has_word_of_no_route = false;
-        let mut count = udp::BATCH;
-        while count == udp::BATCH && batch.datagrams < MAX_DATAGRAMS {
-            count = self
-                .socket
-                .receive(&mut self.incoming)
-                .unwrap_or_else(|error| {
-                    batch.error = Some(error);
-                    0
-                });
-            batch.datagrams += count;
+        let port = &self.sorter.port;
+        let read = port.receive(&mut self.incoming, MAX_DATAGRAMS, |incoming| {
             let (wall, now) = (clock::wall(), clock::now());
-            for datagram in self.incoming.iter() {
-                if let Some((path, bytes)) = self.unwrap(datagram, batch) {
+            for datagram in incoming.iter() {
+                if let Some((path, bytes)) = self.sorter.unwrap(datagram, batch) {
                     // The kernel goes by the wall clock, which may have been set since.
                     let waited = datagram.received_at.map(|at| wall.saturating_sub(at));
                     let came_at = now
                         .saturating_sub(waited.unwrap_or_default())
                         .max(batch.empty_at);
-                    opener.open(came_at..now, path, bytes, &mut batch.opened);
+                    let is_authentic = opener.open(came_at..now, path, bytes, &mut batch.opened);
+                    if let Some(xdp) = port.xdp.as_ref().filter(|_| is_authentic) {
+                        xdp.learn_from(&datagram);
+                    }
                 }
             }
-        }
+        });
+        batch.datagrams = *read.as_ref().unwrap_or(&0);
+        batch.error = read.err();
     }
+}
 
+impl Sorter {
     /// A vehicle's datagram and how to answer it. Anything else is noted in `batch`.
     fn unwrap<'a>(
         &self,
@@ -250,7 +252,7 @@ impl Source {
             router,
         };
         let Some(routers) = &self.routers else {
-            let local = self.socket.local_addr();
+            let local = self.port.socket.local_addr();
             let to = to.map_or(local, |ip| SocketAddr::new(ip, local.port()));
             if self.probe.is_asked_by(bytes) {
                 batch.self_probes.push(path(from, to, None));

@@ -10,6 +10,7 @@
 mod helper;
 mod inbound;
 mod outbound;
+mod port;
 mod pulse;
 mod refusals;
 mod self_probe;
@@ -17,7 +18,6 @@ mod self_probe;
 use std::{
     io, mem,
     net::{IpAddr, SocketAddr},
-    os::fd::{AsFd, AsRawFd},
     sync::Arc,
     time::Duration,
 };
@@ -26,6 +26,8 @@ use api::SocketCounters;
 use inbound::Inbound;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use outbound::Outbound;
+pub use port::Bypass;
+use port::Port;
 pub use pulse::Beat;
 pub use self_probe::SelfProbe;
 use server::{OpenedBatch, Opener, Replies};
@@ -43,7 +45,7 @@ const WORTH_A_THREAD: usize = 1024;
 const BUFFER_BYTES_A_DATAGRAM: usize = 4096;
 
 pub struct VehicleSocket {
-    socket: Arc<udp::Socket>,
+    port: Arc<Port>,
     inbound: Inbound,
     outbound: Outbound,
     /// While set, arrivals wake nobody, and the socket is read when this time comes.
@@ -63,6 +65,7 @@ impl VehicleSocket {
     pub fn bind(
         address: SocketAddr,
         routers: Option<&Routers>,
+        bypass: Option<Bypass<'_>>,
         probe: SelfProbe,
         inbox: &inbox::Sender,
     ) -> io::Result<Self> {
@@ -75,30 +78,31 @@ impl VehicleSocket {
             gso: routers.is_some_and(|routers| !routers.reply_singly),
             ..udp::Options::default()
         };
-        let socket = Arc::new(udp::Socket::bind(address, options)?);
+        let socket = udp::Socket::bind(address, options)?;
         if packet_info && address.is_ipv6() {
             // A machine may hold an address by a local route alone, and IPv6 would then refuse it as a source.
-            SockRef::from(&*socket).set_freebind_v6(true)?;
+            SockRef::from(&socket).set_freebind_v6(true)?;
         }
+        let port = Arc::new(Port::new(socket, bypass, routers.is_some()));
         let routers = routers.map(|it| it.addresses.iter().map(IpAddr::to_canonical).collect());
         Ok(Self {
-            inbound: Inbound::start(&socket, routers, probe, inbox)?,
-            outbound: Outbound::start(&socket)?,
+            inbound: Inbound::start(&port, routers, probe, inbox)?,
+            outbound: Outbound::start(&port)?,
             dozes_until: None,
-            doze_limit: socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
+            doze_limit: port.socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
             interval_end: Duration::ZERO,
             arrivals: 0,
             is_flooded: false,
             unrouted_until: Duration::ZERO,
             pulse: Default::default(),
-            socket,
+            port,
             counters: SocketCounters::default(),
         })
     }
 
     pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
-        let socket = self.socket.as_fd().as_raw_fd();
-        registry.register(&mut SourceFd(&socket), token, Interest::READABLE)
+        (self.port.fds())
+            .try_for_each(|fd| registry.register(&mut SourceFd(&fd), token, Interest::READABLE))
     }
 
     /// Lets datagrams gather in the kernel `until` the server would take them, unless that time has
@@ -118,7 +122,9 @@ impl VehicleSocket {
             mem::replace(&mut self.dozes_until, dozes_until),
             dozes_until,
         ) {
-            (None, Some(_)) => registry.deregister(&mut SourceFd(&self.socket.as_fd().as_raw_fd())),
+            (None, Some(_)) => {
+                (self.port.fds()).try_for_each(|fd| registry.deregister(&mut SourceFd(&fd)))
+            }
             (Some(_), None) => self.register(registry, token),
             _ => Ok(()),
         }
@@ -138,8 +144,8 @@ impl VehicleSocket {
         self.inbound.waiting_since()
     }
 
-    pub fn socket(&self) -> &udp::Socket {
-        &self.socket
+    pub fn port(&self) -> &Port {
+        &self.port
     }
 
     pub fn counters(&self) -> SocketCounters {
@@ -241,7 +247,13 @@ mod tests {
         let poll = Poll::new().unwrap();
         let inbox = Inbox::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let probe = SelfProbe(QUESTION.into());
-        let socket = VehicleSocket::bind(address.parse().unwrap(), routers, probe, &inbox.sender());
+        let socket = VehicleSocket::bind(
+            address.parse().unwrap(),
+            routers,
+            None,
+            probe,
+            &inbox.sender(),
+        );
         (socket.unwrap(), poll)
     }
 
@@ -262,7 +274,7 @@ mod tests {
     }
 
     fn wait_and_turn(vehicles: &mut VehicleSocket, healthy: bool) -> usize {
-        vehicles.socket.wait(TIMEOUT).unwrap();
+        vehicles.port.socket.wait(TIMEOUT).unwrap();
         vehicles.note_readable();
         turn(vehicles, healthy)
     }
@@ -276,7 +288,7 @@ mod tests {
     #[test]
     fn a_reply_leaves_from_the_address_that_the_vehicle_wrote_to() {
         let (mut vehicles, _poll) = bind("0.0.0.0:0", None);
-        let anycast = SocketAddr::from(([127, 0, 0, 9], vehicles.socket.local_addr().port()));
+        let anycast = SocketAddr::from(([127, 0, 0, 9], vehicles.port.socket.local_addr().port()));
         let vehicle = sender("127.0.0.1");
 
         vehicle.send_to(b"report", anycast).unwrap();
@@ -289,7 +301,7 @@ mod tests {
     #[test]
     fn a_server_cannot_reply_while_its_kernel_refuses_all_but_the_answers_to_its_own_probes() {
         let (mut vehicles, _poll) = bind("127.0.0.1:0", None);
-        let (asker, server) = (sender("127.0.0.1"), vehicles.socket.local_addr());
+        let (asker, server) = (sender("127.0.0.1"), vehicles.port.socket.local_addr());
         // The first bytes of an ack, and of the replies that need no key.
         let (ack, hints) = (0xc0, [0x43, 0x46, 0x47, 0x4a]);
         let reply_to = |vehicles: &mut VehicleSocket, vehicle: &str, kind: u8| {
@@ -329,7 +341,7 @@ mod tests {
     #[test]
     fn only_its_own_machines_question_is_answered_with_its_health() {
         let (mut vehicles, _poll) = bind("0.0.0.0:0", None);
-        let anycast = SocketAddr::from(([127, 0, 0, 9], vehicles.socket.local_addr().port()));
+        let anycast = SocketAddr::from(([127, 0, 0, 9], vehicles.port.socket.local_addr().port()));
         let asker = sender("127.0.0.1");
         for (question, healthy, expected) in [
             (QUESTION, true, "healthy"),
@@ -349,7 +361,7 @@ mod tests {
             reply_singly: false,
         };
         let (mut vehicles, _poll) = bind("127.0.0.1:0", Some(&routers));
-        let server = vehicles.socket.local_addr();
+        let server = vehicles.port.socket.local_addr();
         let (router, impostor) = (sender("127.0.0.2"), sender("127.0.0.3"));
         let header = Header {
             source: "192.0.2.1:5".parse().unwrap(),
@@ -396,7 +408,7 @@ mod tests {
             let (mut vehicles, _poll) = bind("127.0.0.1:0", Some(&routers));
             let path = ReturnPath {
                 vehicle: ([127, 0, 0, 3], 5).into(),
-                to: vehicles.socket.local_addr(),
+                to: vehicles.port.socket.local_addr(),
                 router: Some(router.local_addr()),
             };
             let mut replies = Replies::default();
@@ -415,7 +427,7 @@ mod tests {
     #[test]
     fn a_reader_works_only_after_a_large_batch_and_what_it_holds_counts_as_waiting() {
         let (mut vehicles, mut poll) = bind("127.0.0.1:0", None);
-        let (vehicle, server) = (sender("127.0.0.1"), vehicles.socket.local_addr());
+        let (vehicle, server) = (sender("127.0.0.1"), vehicles.port.socket.local_addr());
 
         vehicles.inbound.last_taken = WORTH_A_THREAD;
         vehicle.send_to(b"report", server).unwrap();
@@ -441,7 +453,7 @@ mod tests {
         let (others, last) = (sender("127.0.0.1"), sender("127.0.0.1"));
         let path = |vehicle: &UdpSocket| ReturnPath {
             vehicle: vehicle.local_addr().unwrap(),
-            to: vehicles.socket.local_addr(),
+            to: vehicles.port.socket.local_addr(),
             router: None,
         };
         let mut replies = Replies::default();

@@ -11,7 +11,7 @@ use server::{Replies, ReturnPath};
 use udp::{Outgoing, Sent, proxy::Header};
 
 use super::{
-    WORTH_A_THREAD,
+    Port, WORTH_A_THREAD,
     helper::Helper,
     refusals::{Outcome, Refusals, Reply, family_of, is_to_a_vehicle},
 };
@@ -33,16 +33,16 @@ pub struct Outbound {
 /// What became of a batch: in all, and in each address family.
 type Report = (Sent, [Outcome; 2]);
 
-/// One thread's access to the socket.
+/// One thread's access to the port.
 struct Sink {
-    socket: Arc<udp::Socket>,
+    port: Arc<Port>,
     outgoing: Outgoing,
 }
 
 impl Outbound {
-    pub fn start(socket: &Arc<udp::Socket>) -> io::Result<Self> {
+    pub fn start(port: &Arc<Port>) -> io::Result<Self> {
         let sink = || Sink {
-            socket: socket.clone(),
+            port: port.clone(),
             outgoing: Outgoing::default(),
         };
         let mut theirs = sink();
@@ -65,7 +65,7 @@ impl Outbound {
     pub fn send(&mut self, replies: &mut Replies) {
         let now = clock::now();
         // By themselves, since an answer that reaches this machine shows nothing of the way to vehicles.
-        let answers = self.own.socket.send(&mut self.own.outgoing);
+        let answers = self.own.port.socket.send(&mut self.own.outgoing);
         self.count((answers, Default::default()), now);
         while let Some((emptied, sent)) = self.sender.take() {
             self.spare.push(emptied);
@@ -105,12 +105,12 @@ impl Outbound {
 impl Sink {
     fn send_one(&mut self, reply: &Reply) -> bool {
         self.outgoing.push(reply.to, reply.from, &[&reply.bytes]);
-        self.socket.send(&mut self.outgoing).dropped == 0
+        self.port.socket.send(&mut self.outgoing).dropped == 0
     }
 
     /// Each reply leaves from the address that the vehicle wrote to, or its NAT would drop it.
     fn send(&mut self, replies: &mut Replies) -> Report {
-        let local = self.socket.local_addr();
+        let local = self.port.socket.local_addr();
         let (mut unrefused, mut outcomes) = ([0_usize; 2], <[Outcome; 2]>::default());
         replies.seal(
             |ReturnPath {
@@ -136,22 +136,25 @@ impl Sink {
                 }
             },
         );
-        let sent = self
-            .socket
-            .send_and_note(&mut self.outgoing, &mut |to, from, bytes| {
-                unrefused[family_of(to)] -= 1;
-                if is_to_a_vehicle(to, bytes) {
-                    let refused = &mut outcomes[family_of(to)].refused;
-                    refused.get_or_insert_with(|| Reply {
-                        to,
-                        from,
-                        bytes: bytes.into(),
-                    });
-                }
-            });
+        let bypassed = (self.port.xdp.as_ref()).map_or(0, |xdp| xdp.send(&mut self.outgoing));
+        let mut sent =
+            self.port
+                .socket
+                .send_and_note(&mut self.outgoing, &mut |to, from, bytes| {
+                    unrefused[family_of(to)] -= 1;
+                    if is_to_a_vehicle(to, bytes) {
+                        let refused = &mut outcomes[family_of(to)].refused;
+                        refused.get_or_insert_with(|| Reply {
+                            to,
+                            from,
+                            bytes: bytes.into(),
+                        });
+                    }
+                });
         for (outcome, count) in outcomes.iter_mut().zip(unrefused) {
             outcome.has_any_left = count > 0;
         }
+        sent.datagrams += bypassed;
         (sent, outcomes)
     }
 }
