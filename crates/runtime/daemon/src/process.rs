@@ -172,11 +172,11 @@ impl Process {
     }
 
     pub fn host_counters(&self) -> HostCounters {
-        let socket = &self.vehicles.port().socket;
+        let socket = self.vehicles.socket();
         HostCounters {
             receive_buffer_bytes: socket.receive_buffer_bytes().unwrap_or(0) as u64,
             send_buffer_bytes: socket.send_buffer_bytes().unwrap_or(0) as u64,
-            kernel_dropped: self.vehicles.port().kernel_drops(),
+            kernel_dropped: self.vehicles.kernel_drops(),
             max_open_files: descriptors::limit(),
             log_lines_dropped: host::stderr::dropped_lines(),
             no_restart_proof: self.proofs.trouble(),

@@ -309,7 +309,7 @@ impl<'p> Service<'p> {
     /// With the junk that never reached it.
     fn server_counters(&self) -> server::Counters {
         let mut counters = self.server.counters().clone();
-        if let junk @ 1.. = self.process.vehicles.port().junk_drops() {
+        if let junk @ 1.. = self.process.vehicles.junk_drops() {
             counters.datagrams += junk;
             *counters
                 .dropped

@@ -17,10 +17,12 @@
 
 mod batch;
 pub mod proxy;
+mod shape;
 mod socket;
 #[allow(unsafe_code)]
 mod sys;
 pub mod xdp;
 
 pub use batch::{BATCH, Datagram, Incoming, Mac, Outgoing};
+pub use shape::Shape;
 pub use socket::{Options, Sent, Socket};

@@ -10,7 +10,7 @@ use std::{
 use mio::{Interest, Registry, Token, event::Source, unix::SourceFd};
 use socket2::{Domain, Type};
 
-use crate::{BATCH, Incoming, Outgoing, batch::Transmit, sys};
+use crate::{BATCH, Incoming, Outgoing, Shape, batch::Transmit, shape, sys};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -153,6 +153,16 @@ impl Socket {
     /// Datagrams that arrived and could not be read, mostly because the buffer was full.
     pub fn kernel_drops(&self) -> io::Result<u32> {
         sys::drops(self.as_fd())
+    }
+
+    /// Has the kernel drop every datagram of another shape, and count it among [its drops](Self::kernel_drops).
+    pub fn keep_only(&self, shapes: &[Shape]) -> io::Result<()> {
+        self.inner.attach_filter(&shape::socket_filter(shapes))
+    }
+
+    /// Undoes [`Self::keep_only`].
+    pub fn keep_all(&self) -> io::Result<()> {
+        self.inner.detach_filter()
     }
 
     /// Replaces the contents of `incoming` with a batch of waiting datagrams, and says how many.

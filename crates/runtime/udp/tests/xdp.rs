@@ -9,8 +9,8 @@ use std::{
 };
 
 use wrenfield_udp::{
-    Incoming, Outgoing,
-    xdp::{Options, Shape, Xdp},
+    Incoming, Outgoing, Shape,
+    xdp::{Options, Xdp},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(30);

@@ -22,7 +22,7 @@ use crate::{clock, inbox};
 /// Opening a packet costs about twice what the loop then spends on it, so more readers would only wait.
 const READERS: usize = 2;
 /// A few milliseconds' work, so that a flood cannot keep peers waiting.
-const MAX_DATAGRAMS: usize = 4096;
+pub const MAX_DATAGRAMS: usize = 4096;
 /// Longer than any valid datagram with its PROXY header, so that a longer one is seen to be too long.
 const SLOT_BYTES: usize = 1500;
 
@@ -40,6 +40,8 @@ pub struct Batch {
     pub has_word_of_no_route: bool,
     pub wants_beats: Option<ReturnPath>,
     pub datagrams: usize,
+    /// Those of vehicles' that have none of the port's shapes.
+    pub malformed: u64,
     pub not_from_router: u64,
     pub bad_proxy_header: u64,
     error: Option<io::Error>,
@@ -211,7 +213,11 @@ impl Source {
     fn read(&mut self, batch: &mut Batch) {
         // Taken, so that no idle batch keeps old keys.
         let opener = mem::take(&mut batch.opener);
-        (batch.not_from_router, batch.bad_proxy_header) = (0, 0);
+        (
+            batch.malformed,
+            batch.not_from_router,
+            batch.bad_proxy_header,
+        ) = (0, 0, 0);
         batch.probes.clear();
         batch.self_probes.clear();
         batch.has_word_of_no_route = false;
@@ -226,7 +232,10 @@ impl Source {
                         .saturating_sub(waited.unwrap_or_default())
                         .max(batch.empty_at);
                     let is_authentic = opener.open(came_at..now, path, bytes, &mut batch.opened);
-                    if let Some(xdp) = port.xdp.as_ref().filter(|_| is_authentic) {
+                    if !is_authentic {
+                        let fits = port.shapes.iter().any(|it| it.fits(datagram.bytes));
+                        batch.malformed += u64::from(!fits);
+                    } else if let Some(xdp) = &port.xdp {
                         xdp.learn_from(&datagram);
                     }
                 }

@@ -99,12 +99,18 @@ mod tests {
             while read.last().is_none_or(|it| it != "end") {
                 socket.wait(Duration::from_secs(10)).unwrap();
                 socket.receive(&mut incoming).unwrap();
-                read.extend((incoming.iter()).map(|it| String::from_utf8_lossy(it.bytes).into_owned()));
+                read.extend(
+                    (incoming.iter()).map(|it| String::from_utf8_lossy(it.bytes).into_owned()),
+                );
             }
             now += JUDGE_EVERY;
             filter.on_read(malformed_read, is_crowded);
             filter.judge(&socket, now).unwrap();
-            (read.join(" "), filter.dropped, filter.overflowed(&socket).unwrap())
+            (
+                read.join(" "),
+                filter.dropped,
+                filter.overflowed(&socket).unwrap(),
+            )
         };
         let (all, few) = ("b bb ccc cccc aa dd  end", "bb ccc end");
 

@@ -9,6 +9,7 @@
 
 mod helper;
 mod inbound;
+mod junk;
 mod outbound;
 mod port;
 mod pulse;
@@ -24,6 +25,7 @@ use std::{
 
 use api::SocketCounters;
 use inbound::Inbound;
+use junk::JunkFilter;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use outbound::Outbound;
 pub use port::Bypass;
@@ -48,6 +50,7 @@ pub struct VehicleSocket {
     port: Arc<Port>,
     inbound: Inbound,
     outbound: Outbound,
+    junk: JunkFilter,
     /// While set, arrivals wake nobody, and the socket is read when this time comes.
     pub dozes_until: Option<Duration>,
     /// How many datagrams can safely gather in the kernel.
@@ -84,10 +87,16 @@ impl VehicleSocket {
             SockRef::from(&socket).set_freebind_v6(true)?;
         }
         let port = Arc::new(Port::new(socket, bypass, routers.is_some()));
+        // A router's junk looks like the rest.
+        let junk = match routers {
+            Some(_) => JunkFilter::default(),
+            None => JunkFilter::keeping([&port.shapes[..], &[probe.shape()]].concat()),
+        };
         let routers = routers.map(|it| it.addresses.iter().map(IpAddr::to_canonical).collect());
         Ok(Self {
             inbound: Inbound::start(&port, routers, probe, inbox)?,
             outbound: Outbound::start(&port)?,
+            junk,
             dozes_until: None,
             doze_limit: port.socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
             interval_end: Duration::ZERO,
@@ -144,8 +153,20 @@ impl VehicleSocket {
         self.inbound.waiting_since()
     }
 
-    pub fn port(&self) -> &Port {
-        &self.port
+    pub fn socket(&self) -> &udp::Socket {
+        &self.port.socket
+    }
+
+    /// Datagrams that arrived and could not be read, mostly because a queue was full.
+    pub fn kernel_drops(&self) -> u64 {
+        let bypassed = self.port.xdp.as_ref().and_then(|it| it.kernel_drops().ok());
+        u64::from(self.junk.overflowed(self.socket()).unwrap_or(0)) + bypassed.unwrap_or(0)
+    }
+
+    /// Datagrams that the kernel has dropped for us, since they were malformed or oversized.
+    pub fn junk_drops(&self) -> u64 {
+        let bypassed = self.port.xdp.as_ref().and_then(|it| it.junk_drops().ok());
+        self.junk.dropped + bypassed.unwrap_or(0)
     }
 
     pub fn counters(&self) -> SocketCounters {
@@ -173,6 +194,8 @@ impl VehicleSocket {
         self.inbound.readable |= self.dozes_until.is_some_and(|until| clock::now() >= until);
         self.inbound.receive(opener, |batch| {
             self.arrivals += batch.datagrams;
+            let is_crowded = batch.datagrams >= self.doze_limit.min(inbound::MAX_DATAGRAMS);
+            self.junk.on_read(batch.malformed, is_crowded);
             self.counters.probes += batch.probes.len() as u64;
             self.counters.not_from_router += batch.not_from_router;
             self.counters.bad_proxy_header += batch.bad_proxy_header;
@@ -219,6 +242,7 @@ impl VehicleSocket {
             self.pulse.on_replies(clock::now());
         }
         self.outbound.send(replies);
+        self.junk.judge(&self.port.socket, clock::now()).ok();
     }
 }
 

@@ -9,8 +9,8 @@ use std::{
 
 use tracing::{info, warn};
 use udp::{
-    Incoming, proxy,
-    xdp::{self, Shape, Xdp},
+    Incoming, Shape, proxy,
+    xdp::{self, Xdp},
 };
 use wire::Kind;
 
@@ -25,24 +25,34 @@ pub struct Bypass<'a> {
 pub struct Port {
     pub socket: udp::Socket,
     pub xdp: Option<Xdp>,
+    /// Of all that is of use from other machines.
+    pub shapes: Vec<Shape>,
 }
 
 impl Port {
     /// A server that cannot have AF_XDP still serves, since its socket hears all that no program takes.
     pub fn new(socket: udp::Socket, bypass: Option<Bypass<'_>>, is_behind_router: bool) -> Self {
+        let shapes = match is_behind_router {
+            true => routers_shapes(),
+            false => vehicles_shapes(),
+        };
         let xdp = bypass.and_then(|Bypass { interface, addresses }| {
             let options = xdp::Options {
                 interface,
                 socket: socket.local_addr(),
                 addresses: &addresses,
-                shapes: &if is_behind_router { routers_shapes() } else { vehicles_shapes() },
+                shapes: &shapes,
             };
             Xdp::attach(&options)
                 .inspect(|_| info!(interface, "taking vehicles' datagrams by AF_XDP"))
                 .inspect_err(|why| warn!(interface, %why, "serving vehicles by the socket alone; see 'AF_XDP' in the guide, or delete xdp_interface"))
                 .ok()
         });
-        Self { socket, xdp }
+        Self {
+            socket,
+            xdp,
+            shapes,
+        }
     }
 
     pub fn fds(&self) -> impl Iterator<Item = RawFd> {
@@ -75,17 +85,6 @@ impl Port {
             }
         }
         Ok(total)
-    }
-
-    /// Datagrams that arrived and could not be read, mostly because a queue was full.
-    pub fn kernel_drops(&self) -> u64 {
-        let bypassed = self.xdp.as_ref().and_then(|it| it.kernel_drops().ok());
-        u64::from(self.socket.kernel_drops().unwrap_or(0)) + bypassed.unwrap_or(0)
-    }
-
-    /// Datagrams that the kernel has dropped for us, since they were malformed or oversized.
-    pub fn junk_drops(&self) -> u64 {
-        (self.xdp.as_ref().and_then(|it| it.junk_drops().ok())).unwrap_or(0)
     }
 }
 
@@ -138,7 +137,7 @@ mod tests {
                 Datagram::parse(&bytes[..length]),
                 Ok(Datagram::Packet(_) | Datagram::Hello(_) | Datagram::ListRequest { .. })
             );
-            let fits = |it: &Shape| it.first_byte.contains(&first) && it.bytes.contains(&length);
+            let fits = |it: &Shape| it.fits(&bytes[..length]);
             assert_eq!(shapes.iter().any(fits), is_of_use, "{first:#x}, {length}");
         }
     }

@@ -22,6 +22,15 @@ impl SelfProbe {
         self.0.as_bytes()
     }
 
+    /// Of the question, and of all else that this machine says with it.
+    pub(super) fn shape(&self) -> udp::Shape {
+        let question = self.question();
+        udp::Shape {
+            first_byte: question[0]..=question[0],
+            bytes: question.len()..=question.len() + NO_ROUTE.len().max(BEATS.len()),
+        }
+    }
+
     /// Hashes are compared in constant time.
     pub(super) fn is_asked_by(&self, datagram: &[u8]) -> bool {
         blake3::Hash::from_slice(datagram).is_ok_and(|it| it == self.0)

@@ -17,7 +17,6 @@ use std::{
     ffi::CString,
     io,
     net::{IpAddr, SocketAddr},
-    ops::RangeInclusive,
     os::fd::{OwnedFd, RawFd},
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
@@ -26,18 +25,11 @@ use std::{
 use af_xdp::nic::NicIndex;
 
 use self::{bpf::Map, last_hops::LastHops, queue::Queue};
-use crate::{BATCH, Datagram, Incoming, Mac, Outgoing, batch::Arrival};
+use crate::{BATCH, Datagram, Incoming, Mac, Outgoing, Shape, batch::Arrival};
 
 /// For all of an interface's queues, at 2 KiB each. They hold as many datagrams as a socket's buffer does.
 const FRAMES: u32 = 32_768;
 const MIN_FRAMES_A_QUEUE: u32 = 2048;
-
-/// A datagram has this shape if both its first byte and its length are within these.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Shape {
-    pub first_byte: RangeInclusive<u8>,
-    pub bytes: RangeInclusive<usize>,
-}
 
 /// What to take from which interface.
 pub struct Options<'a> {

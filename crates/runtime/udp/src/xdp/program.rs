@@ -99,9 +99,8 @@ pub fn assemble(options: &Options<'_>, sockets: &Map, junk: &Map) -> Vec<[u8; 8]
     code.emit(LOAD_8, (R4, R2), UDP_BYTES as i16, 0);
     for shape in options.shapes {
         let other = code.label();
-        let lengths = [shape.bytes.start(), shape.bytes.end()].map(|it| (it + UDP_BYTES) as i32);
-        let firsts = [shape.first_byte.start(), shape.first_byte.end()].map(|&it| it.into());
-        for (register, [least, most]) in [(R3, lengths), (R4, firsts)] {
+        for (register, bounds) in [R3, R4].into_iter().zip(shape.bounds()) {
+            let [least, most] = bounds.map(|it| it as i32);
             code.jump(IF_BELOW, (register, 0), least, other);
             code.jump(IF_ABOVE, (register, 0), most, other);
         }
