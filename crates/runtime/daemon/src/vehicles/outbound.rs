@@ -17,15 +17,18 @@ use super::{
 };
 use crate::clock;
 
-/// One being sent and one waiting. Beyond that the loop sends for itself, which makes it late, and so sheds load.
-const MAX_BATCHES_OUT: usize = 2;
+/// By the socket an ack costs more than all that the loop spends on its report, so one sender would be the ceiling.
+const SENDERS: usize = 2;
+/// For each, one being sent and one waiting. Beyond that the loop sends for itself, which makes it late, and so sheds load.
+const MAX_BATCHES_OUT: usize = 2 * SENDERS;
 
 pub struct Outbound {
     own: Sink,
-    sender: Helper<(Replies, Report)>,
-    /// The batches that the sender does not have.
+    /// Each with how many batches it has.
+    senders: Vec<(Helper<(Replies, Report)>, usize)>,
+    /// The batches that no sender has.
     spare: Vec<Replies>,
-    /// In all, apart from batches that the sender still has.
+    /// In all, apart from batches that a sender still has.
     pub sent: Sent,
     refusals: [Refusals; 2],
 }
@@ -45,11 +48,14 @@ impl Outbound {
             port: port.clone(),
             outgoing: Outgoing::default(),
         };
-        let mut theirs = sink();
-        let send = move |(replies, sent): &mut (Replies, Report)| *sent = theirs.send(replies);
+        let senders = (0..SENDERS).map(|_| {
+            let mut theirs = sink();
+            let send = move |(replies, sent): &mut (Replies, Report)| *sent = theirs.send(replies);
+            Ok((Helper::start("udp-out", send, || {})?, 0))
+        });
         Ok(Self {
             own: sink(),
-            sender: Helper::start("udp-out", send, || {})?,
+            senders: senders.collect::<io::Result<_>>()?,
             spare: (0..MAX_BATCHES_OUT).map(|_| Replies::default()).collect(),
             sent: Sent::default(),
             refusals: Default::default(),
@@ -67,15 +73,19 @@ impl Outbound {
         // By themselves, since an answer that reaches this machine shows nothing of the way to vehicles.
         let answers = self.own.port.socket.send(&mut self.own.outgoing);
         self.count((answers, Default::default()), now);
-        while let Some((emptied, sent)) = self.sender.take() {
-            self.spare.push(emptied);
-            self.count(sent, now);
+        for nth in 0..SENDERS {
+            while let Some((emptied, sent)) = self.senders[nth].0.take() {
+                self.senders[nth].1 -= 1;
+                self.spare.push(emptied);
+                self.count(sent, now);
+            }
         }
         if replies.len() >= WORTH_A_THREAD
+            && let Some((sender, batches)) = self.senders.iter_mut().min_by_key(|it| it.1)
             && let Some(empty) = self.spare.pop()
         {
-            self.sender
-                .give((mem::replace(replies, empty), Report::default()));
+            *batches += 1;
+            sender.give((mem::replace(replies, empty), Report::default()));
         }
         let sent = self.own.send(replies);
         self.count(sent, now);
