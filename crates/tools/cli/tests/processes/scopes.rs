@@ -109,7 +109,7 @@ fn a_reader_that_is_held_to_some_vehicles_sees_no_others() {
     for (flags, cause) in [
         ("reader acme --region eu", "has no regions"),
         ("reader acme --expires 2020-01-01T00:00:00Z", "past"),
-        ("admin acme --expires 1d", "only for a reader"),
+        ("admin acme --region eu", "only for a reader"),
     ] {
         let mut issue = group.start(&format!("credential issue {flags}"), "");
         assert!(!issue.wait().success());
