@@ -498,6 +498,7 @@ tests:
       - { series: 'wrenfield_archive_usable{instance="a"}', values: 1x10 0x30 }
       - { series: 'wrenfield_archive_behind_seconds{instance="a", log="1"}', values: 0x10 4000x30 }
       - { series: 'wrenfield_archive_objects_damaged{instance="a", log="1"}', values: 0x10 1x30 }
+      - { series: 'wrenfield_archive_lacks_seconds{instance="a", log="1"}', values: 240x10 300+60x30 }
     promql_expr_test:
       - *quiet
       - expr: *firing
@@ -505,6 +506,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="WrenfieldArchiveUnusable"}', value: 1 }
           - { labels: '{alertname="WrenfieldArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="WrenfieldArchiveLacksReports"}', value: 1 }
           - { labels: '{alertname="WrenfieldArchiveDamaged", log="1"}', value: 1 }
 
   - name: an alarm from one vehicle is a ticket, and from two a page

@@ -252,6 +252,13 @@ groups:
         annotations:
           summary: "The archive is {{ $value | humanizeDuration }} behind, and local disks are growing. `wrenfield status` says why."
 
+      - alert: WrenfieldArchiveLacksReports
+        expr: max(wrenfield_archive_lacks_seconds) > 600
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Losing every server now would lose the last {{ $value | humanizeDuration }} of reports. `wrenfield status` says why."
+
       - alert: WrenfieldArchiveUnusable
         expr: count(wrenfield_archive_usable == 0) > 0
         for: 10m

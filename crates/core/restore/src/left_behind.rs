@@ -165,7 +165,7 @@ impl<'a> Compared<'a> {
             Place::Segment { segment, .. } | Place::Store(segment) => {
                 !segment.lost.contains(part) && self.may_have_more(part, &it.positions)
             }
-            Place::Log(_) | Place::Upload { .. } => false,
+            Place::Log(_) | Place::Upload { .. } | Place::Tail { .. } => false,
         };
         // The group may have only the first entries of its last millisecond, so those are looked at too.
         let entries = self.version.entries.iter().filter(|it| {
@@ -187,7 +187,7 @@ impl Candidate<'_> {
     pub fn repeats(&self, other: &Self) -> bool {
         let files = |it: &Self| match it.holding.place {
             Place::Segment { segment, .. } | Place::Store(segment) => Some(segment.durable?.parts),
-            Place::Log(_) | Place::Upload { .. } => None,
+            Place::Log(_) | Place::Upload { .. } | Place::Tail { .. } => None,
         };
         let shared_until = |it: &Self| it.of.parted_at.min(it.holding.positions.end);
         files(self).is_some()

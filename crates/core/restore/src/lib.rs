@@ -18,6 +18,7 @@ mod records;
 mod refill;
 mod replay;
 mod sources;
+mod stored_tails;
 mod tails;
 mod unlisted;
 

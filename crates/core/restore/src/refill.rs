@@ -67,12 +67,18 @@ pub enum Place {
         checksum: u64,
         lacks: Vec<Lack>,
     },
+    /// In the old group's folder of tails. It counts if a key that these `roots` have certified vouches for it.
+    Tail {
+        name: server::TailName,
+        roots: std::sync::Arc<directory::Roots>,
+    },
 }
 
 impl Holding {
     fn has_any_of(&self, part: Piece, positions: Range<GroupTime>) -> bool {
         positions.start.max(self.positions.start) < positions.end.min(self.positions.end)
             && !matches!(self.place, Place::Upload { object, .. } if object.id.piece != part)
+            && !matches!(self.place, Place::Tail { name, .. } if !name.parts.contains(part))
     }
 }
 
@@ -114,7 +120,9 @@ impl Refill {
         let mut restored = super::read(base);
         let until = self.ends.last().copied().unwrap_or_default();
         // A part is written whole or not at all, so one holding that fails must not share a segment with others.
-        let edges = (self.holdings.iter()).flat_map(|it| [it.positions.start, it.positions.end]);
+        // Tails have chosen their own ends.
+        let others = (self.holdings.iter()).filter(|it| !matches!(it.place, Place::Tail { .. }));
+        let edges = others.flat_map(|it| [it.positions.start, it.positions.end]);
         let ends = edges.filter(|it| *it < until).chain(self.ends.clone());
         restored.end_segments_at(first, &ends.collect());
         base.checkpoint = restored.into_checkpoint();
@@ -176,7 +184,7 @@ impl Refill {
                 // The surest first, for an edge may be a millisecond out in the others.
                 let rank = match it.place {
                     Place::Segment { .. } | Place::Store(_) => 0,
-                    Place::Log(_) => 1,
+                    Place::Log(_) | Place::Tail { .. } => 1,
                     Place::Upload { .. } => 2,
                 };
                 (rank, std::cmp::Reverse(it.positions.end.min(positions.end)))

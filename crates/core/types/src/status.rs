@@ -293,6 +293,9 @@ pub struct ArchiveProgress {
     pub refused: Option<String>,
     /// The date of the last backup that its present leader has made.
     pub backed_up: Option<keys::WallTime>,
+    /// The age of the oldest report that a restore from the store alone would lack. A new leader may not know it yet.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub lacks_s: Option<u64>,
 }
 
 impl ArchiveProgress {

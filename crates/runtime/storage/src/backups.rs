@@ -16,7 +16,7 @@ use std::{
 
 use archive::{Error, Store, TRANSFER_TIMEOUT};
 use directory::{HistoryRank, Manifest, Object};
-use server::{Backup, Rank};
+use server::{Backup, Rank, state::State};
 use wire::ShardId;
 
 use crate::{disk::checksummed, layouts::Stored};
@@ -91,6 +91,15 @@ pub(crate) fn read_manifest(
     shard: ShardId,
 ) -> Result<Option<Arc<Manifest>>, Error> {
     Ok(read_file(store, group, shard, |_| true)?.and_then(|it| it.backup.manifest()))
+}
+
+/// Likewise, all of its state but the sessions.
+pub(crate) fn read_state(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+) -> Result<Option<State>, Error> {
+    Ok(read_file(store, group, shard, |_| true)?.map(|it| State::at(&it.backup.checkpoint)))
 }
 
 /// A shard's last backup from before `history`.

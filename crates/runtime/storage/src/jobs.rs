@@ -99,6 +99,7 @@ impl Jobs {
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
+            Job::SendTails(round) => archive::send_tails(shared, *round),
             Job::FindTraces { shard, log } => archive::find_traces(shared, shard, log),
             Job::LeaveFootprint { shard, name, log } => {
                 archive::leave_footprint(shared, shard, name, log)
@@ -283,6 +284,7 @@ fn carry_out(
         | Job::Sweep(_)
         | Job::UseStoreKey(_)
         | Job::BackUp { .. }
+        | Job::SendTails(_)
         | Job::FindTraces { .. }
         | Job::LeaveFootprint { .. }
         | Job::ReadEndings { .. }

@@ -16,6 +16,7 @@
 //! | Module | What it is for |
 //! |---|---|
 //! | `backups` | Reads the shards' backups in the archive, for the sweep and for other programs |
+//! | `tails` | Reads the copies in the archive of the reports that are not archived yet |
 //! | `restore` | Copies a lost group's objects, and gives a new one its first checkpoints |
 //! | `copy` | Asks peers' disks for checkpoints and pieces, and answers them |
 //! | `scrub` | Reads everything back, to find damage while it can be repaired |
@@ -65,6 +66,7 @@ pub mod restore;
 mod scrub;
 mod shared;
 mod status;
+pub mod tails;
 mod tuning;
 mod wipe;
 

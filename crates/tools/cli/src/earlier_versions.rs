@@ -28,12 +28,14 @@ pub fn delete_those_awaited(leader: &Client, shard: ShardId, url: &str) -> anyho
         let is_lost =
             |its| directory.has_lost_a_history() && !directory.layout.shards.contains_key(&its);
         let its = folder
-            .rsplit_once('-')
+            .rsplit_once(['-', '/'])
             .and_then(|(_, id)| id.parse().ok())
             .map(ShardId);
         ensure!(
             folder == storage::backups::folder(directory.group, shard)
-                || its.is_some_and(|its| folder == Object::folder(directory.group, its)
+                || its.is_some_and(|its| [Object::folder, storage::tails::folder]
+                    .iter()
+                    .any(|of| folder == of(directory.group, its))
                     && (its == shard || is_lost(its))),
             "that is not the folder of shard {shard}"
         );

@@ -53,6 +53,7 @@ fn storm(seed: u64, upheavals: [Option<Upheaval>; 2], must_boot: bool, trace: Tr
     let shape = Shape {
         flush_bytes: 8 << 10,
         periods_ms: &[300, 1000],
+        tail_after: Duration::from_secs([240, 3][(seed / 3 % 2) as usize]),
         trace,
         ..Shape::calm(3, 2, 8)
     };

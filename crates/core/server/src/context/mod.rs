@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub run: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
     pub replace_after: Duration,
+    /// As in [`Server::send_tails_after`](crate::Server::send_tails_after).
+    pub tail_after: Duration,
     /// Monotonic time, as of the input being handled.
     pub now: Duration,
     ticked_at: Duration,
@@ -91,6 +93,7 @@ impl Context {
             me,
             run,
             replace_after,
+            tail_after: crate::USUAL_TAIL_AFTER,
             now,
             ticked_at: now,
             woke_at: now,

@@ -163,6 +163,8 @@ pub enum Job {
         epoch: u64,
         backup: Box<Backup<Flush>>,
     },
+    /// It is always answered.
+    SendTails(Box<crate::TailRound>),
     /// Asks the store for whatever is from beyond the end of `log`.
     FindTraces {
         shard: ShardId,
@@ -419,6 +421,12 @@ pub enum Done {
         shard: ShardId,
         rank: Rank,
         outcome: Result<(), String>,
+    },
+    Tailed {
+        shard: ShardId,
+        /// The time of the round's state.
+        made_at: GroupTime,
+        outcome: Result<crate::Tailed, String>,
     },
     Sampled {
         shard: ShardId,

@@ -8,6 +8,7 @@ mod footprint;
 mod planning;
 mod reads;
 mod replies;
+mod tail;
 
 pub(crate) use archive::swept_as_of;
 pub use archive::{
@@ -23,5 +24,6 @@ pub use footprint::{Footprint, Footprinted, LogOutline, Traces};
 pub use planning::{Planned, Planning};
 pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
 pub use replies::{Replies, ReturnPath};
+pub use tail::{TailErrand, TailName, TailRound, Tailed, USUAL_TAIL_AFTER, unarchived, uncovered};
 // What callers of the API see too, and so is defined below this crate.
 pub use types::*;

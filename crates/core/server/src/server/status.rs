@@ -10,6 +10,11 @@ use super::Server;
 use crate::{Counters, Health, LogStatus, ServerStatus, Slowness};
 
 impl Server {
+    /// How long a report may be in no object before it is sent in a [tail](crate::TailName). The simulation shortens it.
+    pub fn send_tails_after(&mut self, age: std::time::Duration) {
+        self.cx.tail_after = age;
+    }
+
     pub fn health(&self) -> Health {
         let health = self
             .health_monitor

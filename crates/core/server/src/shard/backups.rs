@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::{Archive, Directory, Manifest};
-use keys::{SeriesRank, WallTime};
+use keys::{GroupTime, SeriesRank, WallTime};
 use replication::Replica;
 use wire::ShardId;
 
@@ -42,6 +42,8 @@ pub(super) struct Backups {
     requests: u64,
     not_before: Duration,
     not_before_if_awaited: Duration,
+    /// A restore can use the latest [tails](super::tails) only with a backup that is later than this.
+    pub must_follow: Option<GroupTime>,
     /// Why the last attempt failed.
     pub obstacle: Option<String>,
 }
@@ -86,6 +88,7 @@ impl Backups {
             requests: 0,
             not_before: now + FIRST_AFTER,
             not_before_if_awaited: now + FIRST_AFTER,
+            must_follow: None,
             obstacle: None,
         }
     }
@@ -101,6 +104,11 @@ impl Backups {
     /// The date of the latest backup that this leader has made.
     pub fn date(&self) -> Option<WallTime> {
         self.last.as_ref().map(|it| it.date)
+    }
+
+    /// The position of its last entry.
+    pub fn time(&self) -> Option<GroupTime> {
+        self.last.as_ref().map(|it| it.rank.time)
     }
 
     /// The last cure that the key of that backup knows of.
@@ -170,7 +178,11 @@ impl Backups {
                     && it.manifest.archived_bytes() >= state.manifest.archived_bytes()
                     && it.has_every_change(self.requests, state, directory)
             }),
-            false => self.last.as_ref().is_some_and(is_recent) && self.is_current(state, directory),
+            false => {
+                self.last.as_ref().is_some_and(is_recent)
+                    && self.must_follow.is_none_or(|it| state.time <= it)
+                    && self.is_current(state, directory)
+            }
         };
         if will_do {
             self.obstacle = None;

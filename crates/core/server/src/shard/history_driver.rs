@@ -64,6 +64,10 @@ impl Shard {
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
         if may_propose && self.serving(replica, cx).has_every_ending() {
             let applied = (&self.state, &self.memtable);
+            let generation = history_view(&self.state, &self.memtable, replica, cx).generation();
+            out.jobs
+                .extend(self.tails.tick((self.id, generation), applied, cx));
+            self.backups.must_follow = self.tails.backup_wanted(self.backups.time());
             out.jobs
                 .extend(self.backups.tick(self.id, applied, replica, cx));
         }

@@ -76,7 +76,11 @@ impl Shard {
             obstacle: (self.replay.obstacle.clone())
                 .or(archive.obstacle)
                 .or(self.backups.obstacle.clone())
-                .or(self.footprints.obstacle.clone()),
+                .or(self.footprints.obstacle.clone())
+                .or(self.tails.obstacle()),
+            lacks_s: (self.leader.as_ref())
+                .and_then(|_| self.tails.lack(&self.state, &self.memtable, cx))
+                .map(|it| it.as_secs()),
             backed_up: self.backups.date(),
             ..archive
         };

@@ -163,7 +163,10 @@ fn find(
             .last_of_mail(manifest.erasures.rewritten()))
         .is_some()
             && crate::backups::latest_of(store, copy, shard)?.is_some();
-        if has_erased_mail || objects.any(has_erased_reports) {
+        if has_erased_mail
+            || objects.any(has_erased_reports)
+            || super::old_tails::were_ever_in(store, copy, shard)?
+        {
             return Ok(Some((copy, is_original)));
         }
     }

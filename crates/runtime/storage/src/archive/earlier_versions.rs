@@ -9,7 +9,7 @@ use server::Sweep;
 use wire::ShardId;
 
 use super::{Connection, connect, earlier_backups, names::lost_shards};
-use crate::{backups, shared::Shared};
+use crate::{backups, shared::Shared, tails};
 
 /// What stands between a purge and its end.
 pub(super) enum Left {
@@ -32,9 +32,14 @@ pub(super) fn purge(
     let of_backups =
         (doomed_backups.iter()).map(|_| (backups::folder(connection.group, sweep.shard), None));
     let shards = lost_shards.into_iter().chain([sweep.shard]);
-    let of_objects = shards.map(|it| (Object::folder(connection.group, it), Some(it)));
+    let folders =
+        |it| [Object::folder, tails::folder].map(|of| (of(connection.group, it), Some(it)));
+    let of_objects = shards.flat_map(folders);
     for (folder, objects_of) in of_objects.chain(of_backups) {
         let is_doomed = |name: &str| match objects_of {
+            Some(shard) if let Some(tail) = tails::name_of(name) => {
+                shard != sweep.shard || tail.has_purged(&sweep.manifest)
+            }
             Some(shard) => Object::from_name(name).is_some_and(|it| {
                 shard != sweep.shard || !is_known_to_be_clean(&sweep.manifest, it)
             }),

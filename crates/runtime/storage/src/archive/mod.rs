@@ -16,6 +16,7 @@ mod inspect;
 mod last_backup;
 mod names;
 mod object;
+mod old_tails;
 mod owner;
 mod probe;
 mod purge;
@@ -23,6 +24,7 @@ mod ranks;
 mod rivals;
 mod sample;
 mod splice;
+mod send_tails;
 mod strays;
 mod sweep;
 mod traces;
@@ -46,6 +48,7 @@ pub use self::{
     last_backup::{read_backup, read_endings},
     probe::probe,
     sample::sample,
+    send_tails::send_tails,
     sweep::sweep,
     traces::find_traces,
     transfer::transfer,
@@ -109,6 +112,7 @@ pub enum Work {
     Sweep(ShardId),
     Sample(ShardId),
     BackUp(ShardId),
+    Tails(ShardId),
     FindBackup(ShardId),
     LeaveFootprint(ShardId),
 }
@@ -175,6 +179,7 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
         | Work::CheckPurge(_)
         | Work::Sweep(_)
         | Work::Sample(_)
+        | Work::Tails(_)
         | Work::BackUp(_) => 1,
     };
     let (mut threads, mut running) = (lock(&shared.archive.threads), lock(&shared.archive.running));

@@ -46,8 +46,8 @@ use crate::{
 const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
 pub const PING_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Decides which of `base`'s segments are written again, from the disks' `refill` and from unlisted parts. `None` if no
-/// disk has the shard and no upload is of use, and `base` is then as it was. Plan parents first, all with the same `counts`.
+/// Decides which of `base`'s segments are written again, from the disks' `refill`, tails and unlisted parts. `None` if no
+/// disk has the shard and nothing else is of use, and `base` is then as it was. Plan parents first, all with the same `counts`.
 pub fn plan(
     stores: &Stores,
     vouchers: &Vouchers,
@@ -57,10 +57,15 @@ pub fn plan(
     counts: &mut EarlierCounts,
 ) -> Result<Option<Refill>, Error> {
     let (uploads, has_disks) = (unlisted::uploads(stores, base, vouchers)?, refill.is_some());
-    if uploads.is_empty() && !has_disks {
+    let (mut refill, mut planned) = (refill.unwrap_or_default(), base.clone());
+    let mut tails = Vec::new();
+    for store in [stores.own].iter().chain(&stores.others) {
+        tails.extend(crate::tails::list(store, base.group.id, base.shard)?);
+    }
+    let has_tails = refill.add_stored_tails(base, tails, (vouchers.roots, vouchers.since));
+    if uploads.is_empty() && !has_disks && !has_tails {
         return Ok(None);
     }
-    let (mut refill, mut planned) = (refill.unwrap_or_default(), base.clone());
     let segments = unlisted::segments(&refill, base, disks);
     refill.add_unlisted(&mut planned, segments.into_iter().chain(uploads).collect());
     refill.plan(&mut planned, &missing(stores.own, base, &refill)?);

@@ -21,7 +21,7 @@ use wire::{SessionId, ShardId};
 
 use super::{StoppedDisk, Stores, damaged::sound_pages_of};
 use crate::archive::checksums::of_bytes;
-use crate::pieces::flush::for_history;
+use crate::{pieces::flush::for_history, tails};
 
 /// Writes the segments that `refill` wants as objects of the group `to`, if one is given, and reads each back. `salvage` gets
 /// them as they are to be listed. A part that no source has is listed as lost. `progress` is told of each object's length.
@@ -268,6 +268,19 @@ impl Reader<'_> {
         let (source, id) = match &holding.place {
             Place::Log(entries) => (self.encode(entries, output).ok(), output),
             Place::Store(segment) => (self.download(segment, output.piece)?, of(segment)),
+            Place::Tail { name, roots } => {
+                let mut found = None;
+                for store in [self.stores.own].iter().chain(&self.stores.others) {
+                    if found.is_none() {
+                        let (group, tail) = ((self.group, &**roots), (self.shard, *name));
+                        found = tails::read_part(store, group, tail, output.piece)?;
+                    }
+                }
+                (
+                    found.map(|it| Box::new(it) as _),
+                    tails::id_of(output.piece),
+                )
+            }
             Place::Upload { lacks, .. } if !lacks.is_empty() => return Ok(None),
             Place::Upload {
                 object, checksum, ..

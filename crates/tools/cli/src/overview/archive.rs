@@ -28,6 +28,8 @@ pub struct Archive {
     bytes: u64,
     /// How long ago the oldest history that is still on local disks was due to go.
     behind_s: u64,
+    /// The age of the oldest report that a restore from the store alone would lack, if every shard knows that.
+    lacks_s: Option<u64>,
     /// Objects that are missing from the store, or fail their checksums.
     damaged: Vec<String>,
     /// Objects that the store would not give, though it is not known to have lost them.
@@ -36,6 +38,19 @@ pub struct Archive {
     failures: BTreeMap<ServerId, String>,
     /// Why each of these shards' last upload or deletion failed.
     obstacles: Vec<(LogId, String)>,
+}
+
+/// Shards in a region that has no store do not count.
+fn lacks_s(status: &GroupStatus) -> Option<u64> {
+    let (layout, archive) = (&status.layout, status.archive.as_ref()?);
+    let has_a_store = |log| {
+        let home = layout.placement(log).map(|it| layout.region_of(it.home));
+        log != LogId::Control && home.and_then(|it| archive.url_in(it)).is_some()
+    };
+    let mut shards = status.logs.iter().filter(|it| has_a_store(it.0));
+    shards.try_fold(0, |most, (_, seen)| {
+        Some(seen.as_ref()?.archive.lacks_s?.max(most))
+    })
 }
 
 impl Archive {
@@ -71,6 +86,7 @@ impl Archive {
             is_outdated: shards().any(|(_, shard)| shard.epoch > epoch),
             bytes: shards().map(|(_, shard)| shard.bytes).sum(),
             behind_s: shards().map(|(_, shard)| shard.behind_s).max().unwrap_or(0),
+            lacks_s: lacks_s(status),
             damaged: shards()
                 .flat_map(|(_, shard)| shard.damaged.clone())
                 .collect(),
@@ -109,8 +125,16 @@ impl Overview {
                 regions => format!("paused for {}, and ", text::list(regions)),
             },
         );
+        let lack = match archive.lacks_s {
+            None => String::new(),
+            Some(0) => "; it has every report".into(),
+            Some(lacks_s) => format!(
+                "; it lacks the last {} of reports",
+                text::span(Duration::from_secs(lacks_s))
+            ),
+        };
         Some(format!(
-            "{stores} takes history after {after}, holds {}, and is {paused}{}",
+            "{stores} takes history after {after}, holds {}, and is {paused}{}{lack}",
             text::bytes(*bytes),
             archive.lag()
         ))

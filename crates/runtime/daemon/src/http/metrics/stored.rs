@@ -257,6 +257,14 @@ impl Page {
             "Since its oldest local segment was due. Only from a leader.",
             |it| it.behind_s,
         );
+        let lacks =
+            (logs.iter()).filter_map(|(log, it)| Some((label(*log), it.archive.lacks_s? as f64)));
+        self.gauges(
+            "archive_lacks_seconds",
+            "The age of the oldest report that a restore from the store alone would lack. Only from a leader.",
+            "log",
+            lacks,
+        );
         of_each(
             "archive_objects_damaged",
             "Missing or damaged, counting 16 at most. Only from a leader.",

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
+use api::WallTime;
 use directory::Segment;
 use indicatif::{ProgressBar, ProgressStyle};
 use restore::Salvage;
+use server::state::State;
 use storage::restore::Stores;
 use wire::ShardId;
 
 use super::{
-    DISK_TASKS_AT_ONCE, Source, for_each, in_parallel,
+    DISK_TASKS_AT_ONCE, Source, date, for_each, in_parallel,
     survey::{Base, Survey},
 };
 use crate::text;
@@ -111,21 +113,42 @@ pub(super) fn what_is_lacking(
             text::count(missing, "object")
         ));
     }
+    // The dates of the segments that a shard would be without, though it has later ones.
+    let holes = |id: &ShardId, base: &Base| {
+        let refill = base.refill.as_ref()?;
+        let made = refill.wanted.iter().zip(&salvage[id].refilled);
+        let lost = made.filter(|((listed, positions), made)| {
+            positions.start < refill.expected_until && !listed.lost.contains(made.lost)
+        });
+        let positions = lost
+            .map(|it| it.0.1.clone())
+            .reduce(|all, it| all.start..it.end)?;
+        Some(
+            State::at(&base.backup.checkpoint)
+                .calendar
+                .dates_of(positions),
+        )
+    };
     let lacks_some = |(id, base): &(&ShardId, &Base)| {
-        let Some(refill) = &base.refill else {
-            return false;
-        };
-        let mut made = refill.wanted.iter().zip(&salvage[id].refilled);
-        !salvage[id].lacks.is_empty()
-            || made.any(|((listed, positions), made)| {
-                positions.start < refill.expected_until && !listed.lost.contains(made.lost)
-            })
+        base.refill.is_some() && !salvage[id].lacks.is_empty() || holes(id, base).is_some()
     };
     let lacking = Vec::from_iter(survey.shards.iter().filter(lacks_some).map(|it| it.0));
     if !lacking.is_empty() && survey.disks.is_empty() {
+        let all = survey
+            .shards
+            .iter()
+            .filter_map(|(id, base)| holes(id, base));
+        let dates = all.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
+        let dates = dates.map_or(String::new(), |it| {
+            format!(
+                " Those are from between {} and {}.",
+                date(it.start),
+                date(WallTime(it.end.0.next_multiple_of(1000)))
+            )
+        });
         losses.push(format!(
             "The store lacks objects of shards {}, or has them garbled, and its other uploads have only some of their \
-             reports. The rest would be lost too.",
+             reports. The rest would be lost too.{dates}",
             text::list(&lacking)
         ));
     } else if !lacking.is_empty() {
