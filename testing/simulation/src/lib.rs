@@ -41,6 +41,7 @@ mod stacks;
 mod stores;
 mod storm;
 mod streams;
+mod tails;
 mod theft;
 mod threads;
 mod uplink;
@@ -60,7 +61,7 @@ pub use splits::SplitStep;
 pub use stores::StoreFault;
 pub use storm::{
     Tally, Upheaval, flood, storm, storm_of_booted_restores, storm_of_restores, storms,
-    storms_of_alike_reports, storms_of_restores,
+    storms_of_alike_reports, storms_of_restores, storms_of_tails,
 };
 pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};

@@ -25,6 +25,11 @@ struct Options {
     // erases. See journal/bug-840-an-urgent-report-was-erased-for-an-equal-one.md.
     #[arg(long, conflicts_with = "restores")]
     alike: bool,
+    /// Run storms in which every server is lost under load, and the group is restored from its store alone.
+    // Off by default, since they have few other faults. Turn it on after a change to tails, backups or restores. See
+    // journal/tails-in-the-store.md.
+    #[arg(long, conflicts_with_all = ["restores", "alike"])]
+    tails: bool,
     #[command(flatten)]
     trace: wrenfield_simulation::Trace,
 }
@@ -35,6 +40,7 @@ fn main() -> ExitCode {
         first,
         restores,
         alike,
+        tails,
         trace,
     } = Options::parse();
     if trace.on {
@@ -48,6 +54,7 @@ fn main() -> ExitCode {
     }
     let storms = match restores {
         true => wrenfield_simulation::storms_of_restores,
+        false if tails => wrenfield_simulation::storms_of_tails,
         false if alike => wrenfield_simulation::storms_of_alike_reports,
         false => wrenfield_simulation::storms,
     };

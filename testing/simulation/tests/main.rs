@@ -80,3 +80,4 @@ fn every_file_of_tests_is_a_module() {
         );
     }
 }
+mod tails;

@@ -96,7 +96,7 @@ fn storm(seed: u64, upheavals: [Option<Upheaval>; 2], must_boot: bool, trace: Tr
 
 /// A request that was on its way as the old servers stopped may yet put something in their folder. Purges then wait, and
 /// `status` says to delete it.
-fn start_without(world: &mut World, old_folder: &str) {
+pub(super) fn start_without(world: &mut World, old_folder: &str) {
     world.delete_folder(old_folder);
     world.run_until_whole(WHOLE_WITHIN);
     for late in world.store_at("lake").list(old_folder).unwrap() {
