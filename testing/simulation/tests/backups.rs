@@ -154,3 +154,47 @@ fn an_object_that_is_held_outlasts_its_reports_and_goes_when_it_is_let_go() {
         (!world.archived_at("lake").is_empty()).then(|| "it is still there".into())
     });
 }
+
+/// Bug 3026.
+#[test]
+fn backups_share_a_base_which_is_written_again_if_it_is_lost_and_deleted_once_it_is_replaced() {
+    let shape = Shape {
+        sessions_backed_up_apart: 1,
+        ..Shape::calm(3, 2, 48)
+    };
+    let mut world = World::new(4, shape);
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    world.is_reporting = true;
+    world.run_for(seconds(40));
+    world.is_reporting = false;
+    let (session, shard) = (world.session_of(2), world.shard_of(2));
+    let folder = backups::folder(world.directory().group, shard);
+    let back_up = |world: &mut World| {
+        world.command(Request::Revoke { session });
+        world.command(Request::SetAutosplit(Autosplit {
+            window_s: (world.now().as_secs() as u32).try_into().unwrap(),
+            ..Autosplit::default()
+        }));
+        world.run_for(seconds(40));
+        let backup = world.backups().remove(&shard).unwrap();
+        assert_eq!(backup.trust(world.directory()), directory::Trust::Current);
+        let mut names = world.store_at("lake").names(&folder).unwrap();
+        names.retain(|it| it.ends_with(".sessions"));
+        assert_eq!(names.len(), 1);
+        (backup.rank, names.remove(0))
+    };
+
+    let (first, second) = (back_up(&mut world), back_up(&mut world));
+    assert!(first.0 < second.0 && first.1 == second.1);
+
+    let store = world.store_at("lake");
+    store.delete(&format!("{folder}/{}", second.1)).unwrap();
+    let error = backups::read(&store, world.directory().group, shard).err();
+    assert!(error.unwrap().to_string().contains("put it back"));
+    let third = back_up(&mut world);
+
+    for server in world.servers() {
+        world.inflict(Fault::Restart(server, OnDisk::Kept));
+    }
+    assert!(third.1 != second.1 && back_up(&mut world).1 != third.1);
+}

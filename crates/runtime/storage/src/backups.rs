@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! group-5f0c…/backups/12/0-0-3-7-90210-17…  shard 12's latest backup, named by its rank
+//! group-5f0c…/backups/12/0-0-….sessions     in a large shard, the sessions that it has not changed
 //! group-5f0c…/layouts/20826-9c41…-1         a layout that a day's backups share, in a large group
 //! group-5f0c…/holds/12/objects              the names of its objects that must not be deleted yet
 //! ```
@@ -16,7 +17,8 @@ use std::{
 
 use archive::{Error, Store, TRANSFER_TIMEOUT};
 use directory::{HistoryRank, Manifest, Object};
-use server::{Backup, Rank, state::State};
+use serde::{Deserialize, Serialize};
+use server::{Backup, Rank, SessionSnapshot, state::State};
 use wire::ShardId;
 
 use crate::{disk::checksummed, layouts::Stored};
@@ -26,6 +28,16 @@ pub const HOLD_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
 const HOLD: &str = "objects";
 /// A backup may be replaced between its listing and its reading.
 const MAX_READS: usize = 5;
+
+pub(crate) const BASE_SUFFIX: &str = ".sessions";
+
+/// Of the file that has a large shard's sessions as of an earlier backup, or of the same.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BaseName {
+    pub rank: Rank,
+    /// The BLAKE3 of its bytes.
+    pub hash: [u8; 32],
+}
 
 /// The groups that have used this store.
 pub fn groups(store: &Store) -> Result<Vec<u64>, Error> {
@@ -118,8 +130,32 @@ fn read_last(
     shard: ShardId,
     is_wanted: impl Fn(&Rank) -> bool,
 ) -> Result<Option<Backup>, Error> {
-    let stored = read_file(store, group, shard, is_wanted)?;
-    stored.map(|it| it.whole(store)).transpose()
+    let mut missing = String::new();
+    for _ in 0..MAX_READS {
+        let stored = read_file(store, group, shard, &is_wanted)?;
+        match stored.map(|it| it.whole(store)).transpose() {
+            Err(Error::Missing(path)) => missing = path,
+            read => return read,
+        }
+    }
+    store.ping(group, TRANSFER_TIMEOUT)?;
+    Err(Error::Invalid(format!(
+        "the backup of shard {shard} needs {missing}, which is missing; put it back"
+    )))
+}
+
+pub(crate) fn read_base(
+    store: &Store,
+    backup: &Backup,
+    base: BaseName,
+) -> Result<SessionSnapshot, Error> {
+    let path = base_path(backup.group.id, backup.shard, base.rank);
+    let bytes = store.read_whole(&path)?;
+    let unreadable = |why: String| Error::Invalid(format!("{path} cannot be read: {why}"));
+    if blake3::hash(&bytes) != base.hash {
+        return Err(unreadable("it is not the one that its backup names".into()));
+    }
+    checksummed::decode(&bytes).map_err(|why| unreadable(why.to_string()))
 }
 
 fn read_file(
@@ -252,6 +288,10 @@ pub fn folder(group: u64, shard: ShardId) -> String {
 
 pub(crate) fn path(group: u64, shard: ShardId, rank: Rank) -> String {
     format!("{}/{rank}", folder(group, shard))
+}
+
+pub(crate) fn base_path(group: u64, shard: ShardId, rank: Rank) -> String {
+    path(group, shard, rank) + BASE_SUFFIX
 }
 
 fn holds(group: u64, shard: ShardId) -> String {

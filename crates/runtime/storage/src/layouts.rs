@@ -19,7 +19,10 @@ use server::{Backup, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::disk::checksummed;
+use crate::{
+    backups::{self, BaseName},
+    disk::checksummed,
+};
 
 /// Without it no backup can be read.
 const COPIES: u8 = 2;
@@ -36,6 +39,9 @@ pub(crate) struct Stored {
     pub backup: Backup,
     #[serde(with = "since_v2")]
     pub layout: Option<Hash>,
+    /// If there is one, the backup has only the sessions that differ from those in it.
+    #[serde(with = "directory::since_v4_1")]
+    pub base: Option<BaseName>,
 }
 
 impl Stored {
@@ -46,6 +52,7 @@ impl Stored {
             return Ok(Self {
                 backup,
                 layout: None,
+                base: None,
             });
         }
         let (hash, checksum) = (blake3::hash(&bytes).into(), xxh3_64(&bytes));
@@ -70,13 +77,19 @@ impl Stored {
         Ok(Self {
             backup,
             layout: Some(hash),
+            base: None,
         })
     }
 
-    /// The backup as it was tagged.
+    /// The backup as it was tagged. Its base is missing if it has just been replaced.
     pub fn whole(mut self, store: &Store) -> Result<Backup, Error> {
         if let Some(hash) = self.layout {
             self.backup.group.layout = store.remember(&hash, || read(store, &self.backup, hash))?;
+        }
+        if let Some(base) = self.base {
+            let sessions = backups::read_base(store, &self.backup, base)?;
+            let changes = &mut self.backup.checkpoint.sessions;
+            *changes = sessions.with_changes(changes);
         }
         Ok(self.backup)
     }
@@ -152,7 +165,6 @@ mod tests {
     use keys::GroupTime;
 
     use super::*;
-    use crate::backups;
 
     #[test]
     fn a_layout_stays_while_a_backup_has_its_day_or_any_shard_may_yet_make_one() {

@@ -35,6 +35,8 @@ pub struct Tuning {
     pub wipe_after_move: Duration,
     /// With fewer sessions than this, a checkpoint is cheaper to write whole than to keep their base in a file apart.
     pub sessions_in_a_base: usize,
+    /// From this many sessions on, which take about 300 kB, a backup has only those that have changed.
+    pub sessions_backed_up_apart: usize,
     /// A layout of this size, which is that of about 150 servers, is stored apart from the backups that share it.
     pub layout_bytes_apart: usize,
     /// It takes a steady poll of the store, which the simulation has no second group to need.
@@ -62,6 +64,7 @@ impl Default for Tuning {
             rest_between_scrubs: Duration::from_secs(6 * 3600),
             wipe_after_move: Duration::from_secs(600),
             sessions_in_a_base: 2000,
+            sessions_backed_up_apart: 10_000,
             layout_bytes_apart: 16 << 10,
             answers_roll_calls: true,
             checkpoint_limit: CheckpointLimit::USUAL,

@@ -30,6 +30,7 @@ pub fn storm_of_tails(seed: u64, trace: Trace) -> u64 {
         flush_bytes: [8 << 10, 64 << 10, 32 << 20][(seed % 3) as usize],
         periods_ms: &[300, 1000],
         tail_after: TAIL_AFTER,
+        sessions_backed_up_apart: 2,
         trace,
         ..Shape::calm(3, 2, 8)
     };
@@ -108,7 +109,10 @@ fn lose_every_server(world: &mut World, rng: &mut ChaCha8Rng, is_amid_faults: bo
     world.trace(format_args!(
         "every server is lost, and the store has {safe:?}"
     ));
+    // A restore stops if the store garbles or holds up its own copies, and is run again once that has passed.
+    let faults = std::mem::take(&mut world.stores.state().faults);
     let new = world.restore_from(world.backups());
+    world.stores.state().faults = faults;
 
     // The checks need empty outboxes, so the old group runs on until they are. None of that is restored.
     world.is_reporting = false;

@@ -7,7 +7,7 @@ use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Work, connect, spawn};
+use super::{Work, backup_bases, connect, spawn};
 use crate::{
     backups,
     disk::checksummed,
@@ -62,9 +62,13 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     }
     let apart_from = shared.data_dir.tuning().layout_bytes_apart;
     let tidies_after = layouts::is_chosen_to_check(&backup).then(|| shards_beside(&backup));
-    let (path, backup) = (backups::path(group, shard, rank), backup.make(&key));
+    let (path, mut backup) = (backups::path(group, shard, rank), backup.make(&key));
+    let base = backup_bases::take_out(shared, &connection, &mut backup, earlier.last().copied())?;
     let (bytes, tidies_after) = {
-        let stored = Stored::of(backup, apart_from, &connection.store)?;
+        let stored = Stored {
+            base,
+            ..Stored::of(backup, apart_from, &connection.store)?
+        };
         (
             checksummed::encode(&stored),
             stored.layout.and(tidies_after),
@@ -101,6 +105,9 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         .filter(|it| !is_kept(it))
         .skip(if is_paused { KEPT_IN_A_PAUSE } else { 0 })
         .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))?;
+    if base.is_some() && !is_paused {
+        backup_bases::delete_unused(store, (group, shard), rank)?;
+    }
     if let Some(shards) = tidies_after.filter(|_| !is_paused) {
         let delete = |path: &String| connect(shared, Some(epoch))?.store.delete(path);
         let unused = layouts::unused(store, group, &shards, || backups::listed(store, group));

@@ -4,6 +4,7 @@
 //! or repair shares. So a store that is slow or silent delays only what needs it.
 
 mod back_up;
+mod backup_bases;
 mod check;
 pub(crate) mod checksums;
 pub mod copies;
@@ -89,6 +90,7 @@ pub struct Connection {
     url: String,
     group: u64,
     store: Store,
+    bases: Mutex<backup_bases::Bases>,
     cache: Mutex<Cache>,
     /// Taken before `cache`.
     fetches: Mutex<object::Fetches>,
@@ -154,7 +156,10 @@ impl ArchiveClient {
 
     pub fn forget_idle(&self) {
         let connection = lock(&self.connection).clone();
-        connection.inspect(|it| lock(&it.cache).forget_idle());
+        if let Some(it) = connection {
+            lock(&it.cache).forget_idle();
+            lock(&it.bases).forget_idle();
+        }
     }
 
     /// Abandons every request, and waits for the threads. Call once the storage has been told to stop.
@@ -240,6 +245,7 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
             url: url.clone(),
             group: directory.group,
             store,
+            bases: Mutex::default(),
             cache: Mutex::new(Cache::new(CACHE_BYTES)),
             fetches: Mutex::default(),
             failure: Mutex::default(),

@@ -34,6 +34,7 @@ pub mod restore;
 pub mod retirement;
 mod run;
 pub mod session;
+mod session_digests;
 pub mod session_snapshot;
 mod snapshot_encoding;
 pub(crate) mod spent_ids;
@@ -71,6 +72,7 @@ pub use self::{
     flush::Flush,
     layers::SessionSnapshot,
     losses::{Loss, losses_at},
+    session_digests::SessionDigests,
     session_snapshot::imported_in,
 };
 pub(crate) use self::{
