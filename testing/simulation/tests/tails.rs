@@ -126,7 +126,7 @@ fn a_purge_takes_one_vehicles_reports_from_the_tails_and_leaves_the_rest() {
 
     assert!(!has_any(&world));
     let left = lose_every_server(&mut world);
-    assert_eq!(left[0], []);
+    assert!(left[0].is_empty());
     assert_begin_with(&left[1..], &counts[1..]);
 }
 
