@@ -207,7 +207,7 @@ impl Reach {
         };
         let delete = format!(
             "If it is the present store, even by another URL, delete nothing. Otherwise delete group-{:016x}/shard-*/ \
-             there, and the backups/ beside them{or_former}, with any earlier versions",
+             there, and the tails/ and backups/ beside them{or_former}, with any earlier versions",
             self.directory.group
         );
         let (step, which) = match leftover {

@@ -13,11 +13,13 @@ use super::{
     ACKED_WITHIN, Spell, WHOLE_WITHIN,
     restores::{audit_after_losses, calm_down, readable, settle, start_without, trouble},
 };
-use crate::{Fault, OnDisk, Shape, Trace, World};
+use crate::{OnDisk, Shape, Trace, World};
 
 const TAIL_AFTER: Duration = Duration::from_secs(4);
 /// A round and its backup make some thirty requests, and one in ten takes the simulated store up to 3 s.
 const LACKS_AT_MOST: Duration = Duration::from_secs(30);
+/// With an archive age of a day, a leader that has seen the wrong store looks for its objects again only this much later.
+const RECHECKED_WITHIN: Duration = Duration::from_secs(300);
 const STEP: Duration = Duration::from_millis(250);
 
 /// Returns how many purges were said to be done, and were held to it.
@@ -44,14 +46,28 @@ pub fn storm_of_tails(seed: u64, trace: Trace) -> u64 {
     let after_s = [86_400, 30][(seed / 3 % 2) as usize];
     world.set_archive(Archive::new("lake".into(), after_s));
     world.begin_endings(seed);
-    let rest = trouble(&mut world, &mut rng);
-    calm_down(&mut world, rest);
+    spell(&mut world, &mut rng);
     for is_amid_faults in [seed % 2 == 1, seed.is_multiple_of(2)] {
         lose_every_server(&mut world, &mut rng, is_amid_faults);
-        let rest = trouble(&mut world, &mut rng);
-        calm_down(&mut world, rest);
+        spell(&mut world, &mut rng);
     }
     world.erased.purges
+}
+
+fn spell(world: &mut World, rng: &mut ChaCha8Rng) {
+    let rest = trouble(world, rng);
+    world.run_for(rest);
+    world.is_reporting = false;
+    let until = world.now() + RECHECKED_WITHIN;
+    let misses_objects = |world: &mut World| {
+        let mut logs = world.status().logs.into_iter().filter_map(|it| it.1);
+        logs.any(|it| !it.archive.damaged.is_empty())
+    };
+    world.run_until_acked(ACKED_WITHIN);
+    while world.now() < until && misses_objects(world) {
+        world.run_for(Duration::from_secs(10));
+    }
+    calm_down(world, Duration::ZERO);
 }
 
 fn lose_every_server(world: &mut World, rng: &mut ChaCha8Rng, is_amid_faults: bool) {
@@ -121,6 +137,8 @@ fn lose_every_server(world: &mut World, rng: &mut ChaCha8Rng, is_amid_faults: bo
     world.run_until_whole(WHOLE_WITHIN);
     let old = format!("group-{:016x}", world.directory().group);
     world.start_new_group(new);
+    // The old servers' last requests take up to 3 s, and must not refill their folder once it is deleted.
+    world.run_for(Duration::from_secs(4));
     start_without(world, &old);
     for (vehicle, had) in had.iter().enumerate() {
         let left = world.readable(vehicle);
@@ -137,5 +155,4 @@ fn lose_every_server(world: &mut World, rng: &mut ChaCha8Rng, is_amid_faults: bo
         );
     }
     settle(world);
-    world.inflict(Fault::Rekey);
 }

@@ -24,7 +24,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(3600);
 /// A new leader has more urgent work, and so may many others on its server.
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 /// After each backup comes a rest of nine times what it took, within these. So a fleet's registration, which asks
-/// for one backup after another, costs little. An erasure, or an operator who waits for a confirmation, cuts that to
+/// for one backup after another, costs little. An erasure, a tail, or an operator who waits for a confirmation, cuts that to
 /// once what it took.
 const MIN_REST: Duration = Duration::from_millis(500);
 const MAX_REST: Duration = Duration::from_secs(10);
@@ -161,9 +161,11 @@ impl Backups {
         };
         self.under_way
             .take_if(|it| cx.now >= it.began + ANSWER_TIMEOUT);
-        // Until a backup has an erasure, a restore would undo it.
+        // Until a backup has an erasure, a restore would undo it. Likewise, it could not use the latest tails.
         let erasures = state.manifest.erasures.count();
-        if (self.last.as_ref()).is_some_and(|it| it.manifest.erasures.count() != erasures) {
+        if (self.last.as_ref()).is_some_and(|it| it.manifest.erasures.count() != erasures)
+            || self.must_follow.is_some()
+        {
             self.on_awaited();
         }
         if self.under_way.is_some() || cx.now < self.not_before || state.stage == Stage::Importing {

@@ -79,7 +79,13 @@ impl Shard {
                 .or(self.footprints.obstacle.clone())
                 .or(self.tails.obstacle()),
             lacks_s: (self.leader.as_ref())
-                .and_then(|_| self.tails.lack(&self.state, &self.memtable, cx))
+                .and_then(|_| {
+                    self.tails.lack(
+                        (&self.state, &self.memtable),
+                        self.backups.obstacle.is_some(),
+                        cx,
+                    )
+                })
                 .map(|it| it.as_secs()),
             backed_up: self.backups.date(),
             ..archive

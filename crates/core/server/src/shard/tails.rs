@@ -29,6 +29,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(900);
 const IDLE_ROUNDS: u32 = 15;
 /// A compaction that deletes a segment as it is read fails one round, and is no fault.
 const FAILURES_TO_TELL: u32 = 3;
+/// While backups fail, any further rounds wait for one with the last of these.
+const MAX_AWAITED: usize = 8;
 /// Flushed entries are kept until they are sent, since most of their segment is in other sites. This much is sent at once.
 const WORTH_SENDING_BYTES: usize = 16 << 20;
 /// Beyond this the oldest are let go, and a later round reads their segments.
@@ -42,7 +44,8 @@ pub(super) struct Tails {
     last: Option<Tailed>,
     /// A position, and that of the first report from there on, or one that is no later.
     first_from: Option<(GroupTime, GroupTime)>,
-    awaited: Option<AwaitedBackup>,
+    /// Oldest first.
+    awaited: Vec<AwaitedBackup>,
     under_way: Option<Round>,
     /// A name is never written twice, so each round needs a later entry.
     last_made_at: GroupTime,
@@ -65,6 +68,8 @@ struct AwaitedBackup {
     later_than: GroupTime,
     /// Until then, a restore would lack the reports from here on.
     lacks_from: Option<GroupTime>,
+    /// That is from before it had listed the store, which may have lacked far less.
+    is_a_guess: bool,
 }
 
 struct Round {
@@ -97,7 +102,7 @@ impl Tails {
             held: Held::default(),
             last: None,
             first_from: None,
-            awaited: None,
+            awaited: Vec::new(),
             under_way: None,
             last_made_at: GroupTime(0),
             looked_at: now,
@@ -148,18 +153,24 @@ impl Tails {
 
     /// How old the oldest report is that a restore from the store would lack. `None` if that is not known yet, or if
     /// there is no store.
-    pub fn lack(&self, state: &State, memtable: &Memtable, cx: &Context) -> Option<Duration> {
+    pub fn lack(
+        &self,
+        (state, memtable): (&State, &Memtable),
+        do_backups_fail: bool,
+        cx: &Context,
+    ) -> Option<Duration> {
         let directory = cx.directory();
         directory.store_of(cx.me)?;
         let unsent = self.first_unsent(state, memtable, cx).map(|it| it.1);
-        let unusable = self.awaited.as_ref().and_then(|it| it.lacks_from);
+        let unusable = self.awaited.iter().find_map(|it| it.lacks_from);
         let archived = unarchived(state).start;
         let unusable = unusable.map(|it| it.max(archived));
         let first = unusable.filter(|it| *it < state.timeline.end).or(unsent);
         let now = cx.stamp()?.time();
         let age = first.map_or(Duration::ZERO, |it| now.since(it));
-        let is_about_to_look = self.settings.is_some() && self.last.is_none() && self.failures == 0;
-        (!is_about_to_look || age < cx.tail_after).then_some(age)
+        let is_a_guess = self.last.is_none() || self.awaited.iter().any(|it| it.is_a_guess);
+        let will_soon_know = self.settings.is_some() && self.failures == 0 && !do_backups_fail;
+        (!(is_a_guess && will_soon_know) || age < cx.tail_after).then_some(age)
     }
 
     pub fn obstacle(&self) -> Option<String> {
@@ -168,8 +179,8 @@ impl Tails {
 
     /// The position that the next backup must be later than, if the last, which is of `backed_up`, is not.
     pub fn backup_wanted(&mut self, backed_up: Option<GroupTime>) -> Option<GroupTime> {
-        self.awaited.take_if(|it| Some(it.later_than) < backed_up);
-        self.awaited.as_ref().map(|it| it.later_than)
+        self.awaited.retain(|it| Some(it.later_than) >= backed_up);
+        self.awaited.first().map(|it| it.later_than)
     }
 
     /// Call only while the leader may propose.
@@ -192,7 +203,7 @@ impl Tails {
             *self = Self {
                 settings,
                 last: self.last.filter(|_| is_paused),
-                awaited: self.awaited.take().filter(|_| is_paused),
+                awaited: Vec::from_iter(self.awaited.drain(..).filter(|_| is_paused)),
                 last_made_at: self.last_made_at,
                 ..Self::new(cx.now)
             };
@@ -267,12 +278,18 @@ impl Tails {
                     TailErrand::Tidy => {}
                     TailErrand::Unload(sent) => return self.held.let_go_before(sent.end),
                 }
-                let lacked = self.first_from.map(|it| it.1);
-                let lacks_from = self.awaited.take().and_then(|it| it.lacks_from).or(lacked);
-                self.awaited = tailed.made_by.map(|later_than| AwaitedBackup {
-                    later_than,
-                    lacks_from,
-                });
+                let (is_full, last) = (self.awaited.len() >= MAX_AWAITED, self.awaited.last_mut());
+                match (tailed.made_by, last) {
+                    (None, _) => {}
+                    (Some(made_by), Some(last)) if is_full || made_by <= last.later_than => {
+                        last.later_than = last.later_than.max(made_by)
+                    }
+                    (Some(later_than), _) => self.awaited.push(AwaitedBackup {
+                        later_than,
+                        lacks_from: self.first_from.map(|it| it.1),
+                        is_a_guess: self.last.is_none(),
+                    }),
+                }
                 (self.last, self.looked_at) = (Some(tailed), now);
             }
             Err(why) => {
