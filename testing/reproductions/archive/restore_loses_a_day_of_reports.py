@@ -7,6 +7,7 @@ restore_loses_a_day_of_reports.py folder|minio [SECONDS REPORTS_A_SECOND]"""
 import base64
 import glob
 import hashlib
+import math
 import os
 import sys
 import threading
@@ -56,7 +57,7 @@ def lack():
     """The most that any shard's store lacks, once every shard says."""
 
     def is_known():
-        found = metric(group, "archive_lacks_seconds")
+        found = [it for it in metric(group, "archive_lacks_seconds") if not math.isnan(it)]
         lacks.append(max(found, default=0))
         return len(found) >= len(group.status()["shards"])
 

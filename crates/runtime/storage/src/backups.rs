@@ -17,11 +17,13 @@ use std::{
 
 use archive::{Error, Store, TRANSFER_TIMEOUT};
 use directory::{HistoryRank, Manifest, Object};
-use serde::{Deserialize, Serialize};
 use server::{Backup, Rank, SessionSnapshot, state::State};
 use wire::ShardId;
 
-use crate::{disk::checksummed, layouts::Stored};
+use crate::{
+    disk::checksummed,
+    layouts::{BaseName, Stored},
+};
 
 /// A hold that nobody has renewed for this long lapses, so that it cannot keep erased reports for ever.
 pub const HOLD_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -30,14 +32,6 @@ const HOLD: &str = "objects";
 const MAX_READS: usize = 5;
 
 pub(crate) const BASE_SUFFIX: &str = ".sessions";
-
-/// Of the file that has a large shard's sessions as of an earlier backup, or of the same.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct BaseName {
-    pub rank: Rank,
-    /// The BLAKE3 of its bytes.
-    pub hash: [u8; 32],
-}
 
 /// The groups that have used this store.
 pub fn groups(store: &Store) -> Result<Vec<u64>, Error> {
@@ -133,7 +127,7 @@ fn read_last(
     let mut missing = String::new();
     for _ in 0..MAX_READS {
         let stored = read_file(store, group, shard, &is_wanted)?;
-        match stored.map(|it| it.whole(store)).transpose() {
+        match stored.map(|it| whole(store, it)).transpose() {
             Err(Error::Missing(path)) => missing = path,
             read => return read,
         }
@@ -144,11 +138,17 @@ fn read_last(
     )))
 }
 
-pub(crate) fn read_base(
-    store: &Store,
-    backup: &Backup,
-    base: BaseName,
-) -> Result<SessionSnapshot, Error> {
+/// Its base is missing if it has just been replaced.
+fn whole(store: &Store, stored: Stored) -> Result<Backup, Error> {
+    let (base, mut backup) = (stored.base, stored.whole(store)?);
+    if let Some(base) = base {
+        let sessions = read_base(store, &backup, base)?;
+        backup.checkpoint.sessions = sessions.with_changes(&backup.checkpoint.sessions);
+    }
+    Ok(backup)
+}
+
+fn read_base(store: &Store, backup: &Backup, base: BaseName) -> Result<SessionSnapshot, Error> {
     let path = base_path(backup.group.id, backup.shard, base.rank);
     let bytes = store.read_whole(&path)?;
     let unreadable = |why: String| Error::Invalid(format!("{path} cannot be read: {why}"));

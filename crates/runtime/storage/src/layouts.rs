@@ -19,10 +19,7 @@ use server::{Backup, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    backups::{self, BaseName},
-    disk::checksummed,
-};
+use crate::disk::checksummed;
 
 /// Without it no backup can be read.
 const COPIES: u8 = 2;
@@ -42,6 +39,14 @@ pub(crate) struct Stored {
     /// If there is one, the backup has only the sessions that differ from those in it.
     #[serde(with = "directory::since_v4_1")]
     pub base: Option<BaseName>,
+}
+
+/// Of the file that has a large shard's sessions as of an earlier backup, or of the same.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BaseName {
+    pub rank: Rank,
+    /// The BLAKE3 of its bytes.
+    pub hash: [u8; 32],
 }
 
 impl Stored {
@@ -81,15 +86,10 @@ impl Stored {
         })
     }
 
-    /// The backup as it was tagged. Its base is missing if it has just been replaced.
+    /// The backup as it was tagged, but for the sessions in any `base`.
     pub fn whole(mut self, store: &Store) -> Result<Backup, Error> {
         if let Some(hash) = self.layout {
             self.backup.group.layout = store.remember(&hash, || read(store, &self.backup, hash))?;
-        }
-        if let Some(base) = self.base {
-            let sessions = backups::read_base(store, &self.backup, base)?;
-            let changes = &mut self.backup.checkpoint.sessions;
-            *changes = sessions.with_changes(changes);
         }
         Ok(self.backup)
     }
@@ -165,6 +165,7 @@ mod tests {
     use keys::GroupTime;
 
     use super::*;
+    use crate::backups;
 
     #[test]
     fn a_layout_stays_while_a_backup_has_its_day_or_any_shard_may_yet_make_one() {

@@ -86,6 +86,12 @@ pub fn list(store: &Store, group: u64, shard: ShardId) -> Result<Vec<TailName>, 
     Ok(whole.map(|it| it.name).collect())
 }
 
+/// Whether the store has any version of any tail of the shard.
+pub(crate) fn were_ever_in(store: &Store, group: u64, shard: ShardId) -> Result<bool, Error> {
+    Ok(!files(store, group, shard)?.is_empty()
+        || !store.earlier_versions(&folder(group, shard))?.is_empty())
+}
+
 /// One part of a tail. `None` if it is missing or damaged, or if no server of the group has vouched for it.
 pub fn read_part(
     store: &Store,

@@ -21,8 +21,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Connection, names::since_1970};
 use crate::{
-    backups::{self, BASE_SUFFIX, BaseName},
+    backups::{self, BASE_SUFFIX},
     disk::checksummed,
+    layouts::BaseName,
     lock,
     shared::Shared,
 };

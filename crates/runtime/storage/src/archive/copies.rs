@@ -165,7 +165,7 @@ fn find(
             && crate::backups::latest_of(store, copy, shard)?.is_some();
         if has_erased_mail
             || objects.any(has_erased_reports)
-            || super::old_tails::were_ever_in(store, copy, shard)?
+            || crate::tails::were_ever_in(store, copy, shard)?
         {
             return Ok(Some((copy, is_original)));
         }

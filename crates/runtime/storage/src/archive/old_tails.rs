@@ -11,8 +11,7 @@ use server::{Sweep, TailName, TailRound, state::State, unarchived, uncovered};
 use wire::ShardId;
 
 use super::{
-    Connection, connect, fence::PARTS_SUFFIX, names::lost_shards, sweep::is_latest,
-    transfer::RECEIPT_SUFFIX,
+    Connection, connect, fence::PARTS_SUFFIX, names::lost_shards, transfer::RECEIPT_SUFFIX,
 };
 use crate::{
     backups,
@@ -23,12 +22,14 @@ use crate::{
 /// So that the next tail is not kept waiting.
 const MAX_DELETIONS: usize = 256;
 
-/// `listed` is one listing of the shard's folder. Returns whether it has left some for another round.
+/// `listed` is one listing of the shard's folder. Revived former voters fail `is_latest`. Returns whether it has
+/// left some for another round.
 pub(super) fn delete(
     shared: &Shared,
     connection: &Connection,
     round: &TailRound,
     listed: &[Files],
+    is_latest: impl FnOnce() -> bool,
 ) -> Result<bool, Error> {
     let (ours, shard, group) = (&*round.state, round.shard, connection.group);
     let cure = shared.directory().map(|it| it.cure()).unwrap_or_default();
@@ -47,7 +48,7 @@ pub(super) fn delete(
     let candidates = Vec::from_iter(whole.iter().copied().filter(|it| is_replaceable(&it.name)));
     if !candidates.is_empty()
         && let Some(stored) = connection.call(|store| backups::read_state(store, group, shard))?
-        && is_latest(shared, connection, shard, round.generation)
+        && is_latest()
     {
         let names = whole.iter().map(|it| &it.name);
         let others = names.filter(|it| it.serves(&stored, cure) && !is_replaceable(it));
@@ -147,12 +148,4 @@ pub(super) fn are_clean(
         }
     }
     Ok(is_clean)
-}
-
-/// Whether the store has any version of any tail of the shard.
-pub(super) fn were_ever_in(store: &Store, group: u64, shard: ShardId) -> Result<bool, Error> {
-    Ok(!tails::files(store, group, shard)?.is_empty()
-        || !store
-            .earlier_versions(&tails::folder(group, shard))?
-            .is_empty())
 }

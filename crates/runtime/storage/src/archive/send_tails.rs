@@ -91,7 +91,8 @@ fn carry_out(shared: &Shared, round: &TailRound) -> Result<Tailed, Failed> {
         sound.push(sender.send_entries(gap)?);
     }
     // A store that is full may have room once these have gone.
-    let has_more_to_delete = old_tails::delete(shared, &connection, round, &listed)?;
+    let is_latest = || super::sweep::is_latest(shared, &connection, shard, round.generation);
+    let has_more_to_delete = old_tails::delete(shared, &connection, round, &listed, is_latest)?;
     let began = host::time::Instant::now();
     while let Some(gap) = uncovered(wanted.clone(), &sound).pop()
         && began.elapsed() < BACKLOG_FOR

@@ -257,11 +257,16 @@ impl Page {
             "Since its oldest local segment was due. Only from a leader.",
             |it| it.behind_s,
         );
-        let lacks =
-            (logs.iter()).filter_map(|(log, it)| Some((label(*log), it.archive.lacks_s? as f64)));
+        let led = (logs.iter()).filter(|(log, it)| *log != LogId::Control && it.is_leading());
+        let lacks = led.map(|(log, it)| {
+            (
+                label(*log),
+                it.archive.lacks_s.map_or(f64::NAN, |it| it as f64),
+            )
+        });
         self.gauges(
             "archive_lacks_seconds",
-            "The age of the oldest report that a restore from the store alone would lack. Only from a leader.",
+            "The age of the oldest report that a restore from the store alone would lack, or NaN if that is unknown. Only from a leader.",
             "log",
             lacks,
         );
