@@ -9,6 +9,7 @@ import glob
 import hashlib
 import math
 import os
+import shutil
 import sys
 import threading
 import time
@@ -117,6 +118,10 @@ lost_at, acked = time.monotonic(), record[-1][1]
 
 new = Restored(group)
 print(new.said.stdout)
+if kind == "minio":
+    minio.mc("rm", "--recursive", "--force", "--versions", f"m/lake/eu/group-{group.id}/")
+else:
+    shutil.rmtree(f"{files}/group-{group.id}")
 new.found()
 counts, wrong = [], 0
 for name in names:

@@ -86,10 +86,12 @@ pub fn list(store: &Store, group: u64, shard: ShardId) -> Result<Vec<TailName>, 
     Ok(whole.map(|it| it.name).collect())
 }
 
-/// Whether the store has any version of any tail of the shard.
-pub(crate) fn were_ever_in(store: &Store, group: u64, shard: ShardId) -> Result<bool, Error> {
-    Ok(!files(store, group, shard)?.is_empty()
-        || !store.earlier_versions(&folder(group, shard))?.is_empty())
+/// Those of which the store has any version of any file.
+pub(crate) fn ever_in(store: &Store, group: u64, shard: ShardId) -> Result<Vec<TailName>, Error> {
+    let folder = folder(group, shard);
+    let (present, earlier) = (store.names(&folder)?, store.earlier_versions(&folder)?);
+    let files = present.iter().chain(earlier.iter().map(|it| &it.name));
+    Ok(files.filter_map(|it| name_of(it)).collect())
 }
 
 /// One part of a tail. `None` if it is missing or damaged, or if no server of the group has vouched for it.

@@ -28,7 +28,7 @@ pub struct TailName {
     /// How many times that log had been taken back.
     cuts: u32,
     /// It is without the reports of this many erasures.
-    erasures: u32,
+    pub erasures: u32,
     /// Of the key that vouches for it.
     pub key: SeriesRank,
     /// The others had been given up.

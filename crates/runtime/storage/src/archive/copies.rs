@@ -165,7 +165,8 @@ fn find(
             && crate::backups::latest_of(store, copy, shard)?.is_some();
         if has_erased_mail
             || objects.any(has_erased_reports)
-            || crate::tails::were_ever_in(store, copy, shard)?
+            || (crate::tails::ever_in(store, copy, shard)?.iter())
+                .any(|it| it.erasures.min(erasures) < manifest.erasures.rewritten())
         {
             return Ok(Some((copy, is_original)));
         }

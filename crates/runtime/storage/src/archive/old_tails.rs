@@ -10,9 +10,7 @@ use keys::GroupTime;
 use server::{Sweep, TailName, TailRound, state::State, unarchived, uncovered};
 use wire::ShardId;
 
-use super::{
-    Connection, connect, fence::PARTS_SUFFIX, names::lost_shards, transfer::RECEIPT_SUFFIX,
-};
+use super::{Connection, connect, fence::PARTS_SUFFIX, names::lost_shards, upload::RECEIPT_SUFFIX};
 use crate::{
     backups,
     shared::Shared,

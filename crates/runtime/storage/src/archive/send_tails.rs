@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     Connection, Work, connect, fence, names::since_1970, object::READ_BYTES, old_tails, spawn,
-    transfer::RECEIPT_SUFFIX,
+    upload::RECEIPT_SUFFIX,
 };
 use crate::{
     pieces::{flush::for_history, sources::Sources},
@@ -203,7 +203,13 @@ impl Sender<'_> {
         let [path, voucher_path] =
             [PARTS_FILE, VOUCHER_FILE].map(|it| tails::path(connection.group, shard, name, it));
         let cleared_by = || shared.manifest(shard).filter(|it| !name.has_purged(it));
-        let mut upload = fence::begin(shared, connection, (shard, epoch), &path, cleared_by)?;
+        let mut upload = fence::begin(
+            shared,
+            connection,
+            (shard, epoch),
+            store.upload(&path),
+            cleared_by,
+        )?;
         let (mut checksum, mut vouched) = (Xxh3::new(), [Default::default(); PARTS]);
         for part in parts.iter() {
             let bytes = encode(part)?;
