@@ -22,6 +22,7 @@ pub(crate) use self::{
 use crate::{
     messages::Origin,
     overload::congestion::Congestion,
+    peers::Peers,
     time::{Clock, Stamp},
 };
 
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub redirects: Redirects,
     pub disk_levels: DiskLevels,
     pub disk: DiskState,
+    pub peers: Peers,
     /// As of the last tick.
     pub congestion: Congestion,
     /// Likewise: the neighbours that are out of the routes for their CPU or their disk.
@@ -103,6 +105,7 @@ impl Context {
             redirects: Redirects::default(),
             disk_levels: DiskLevels::default(),
             disk: DiskState::default(),
+            peers: Peers::default(),
             congestion: Congestion::default(),
             stragglers: Vec::new(),
             sync_times: Default::default(),

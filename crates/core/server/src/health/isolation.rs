@@ -1,9 +1,10 @@
 //! Whether this server has lost touch with every other site, without which nothing can be saved.
 //!
 //! It is judged much sooner than whether shards answer, because no failover can be mistaken for it.
-//! Time is counted in ticks, so that a pause of this process is not taken for the others' silence. Nor is
-//! overload, or its routes would move the load to the next server: ticks do not count while the loop is behind,
-//! or the group is congested.
+//! Times are by the [listening clock](crate::peers::Peers::listened), so neither a pause of this process nor an overload is taken
+//! for the others' silence. In an overload, its routes would only move the load to the next server.
+
+use std::time::Duration;
 
 use directory::{LogId, ServerId};
 use rand::SeedableRng;
@@ -11,64 +12,55 @@ use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
-use crate::{context::Context, messages::Message, overload::Shedder, rpc::Rpc};
+use crate::{context::Context, messages::Message, rpc::Rpc};
 
 /// Heartbeats come every tick. If they stop, the first probe has 300 ms to be answered.
 const SILENCE: Limits = Limits {
-    probe_from_ticks: 2,
-    isolated_from_ticks: 5,
+    probe_from: Duration::from_millis(200),
+    isolated_from: Duration::from_millis(500),
 };
 /// Hearing others does not show that they hear us. This allows for round trips of 700 ms.
 const NO_REPLY: Limits = Limits {
-    probe_from_ticks: 5,
-    isolated_from_ticks: 12,
+    probe_from: Duration::from_millis(500),
+    isolated_from: Duration::from_millis(1200),
 };
 /// Beside the peer that was heard last, which may be the very one that has failed.
 const OTHERS_PROBED: usize = 2;
 
 struct Limits {
-    probe_from_ticks: u32,
-    isolated_from_ticks: u32,
+    probe_from: Duration,
+    isolated_from: Duration,
 }
 
 pub(crate) struct Isolation {
-    last_heard: Option<ServerId>,
-    silent_ticks: u32,
-    unanswered_ticks: u32,
+    answered_at: Duration,
     rng: ChaCha12Rng,
 }
 
 impl Isolation {
     pub fn new(rng: &mut ChaCha12Rng) -> Self {
         Self {
-            last_heard: None,
-            silent_ticks: 0,
-            unanswered_ticks: 0,
+            answered_at: Duration::ZERO,
             rng: ChaCha12Rng::from_rng(rng),
         }
     }
 
-    pub fn is_isolated(&self) -> bool {
-        self.silent_ticks >= SILENCE.isolated_from_ticks
-            || self.unanswered_ticks >= NO_REPLY.isolated_from_ticks
+    pub fn is_isolated(&self, cx: &Context) -> bool {
+        cx.peers.silence_from_afar() >= SILENCE.isolated_from
+            || self.unanswered_for(cx) >= NO_REPLY.isolated_from
     }
 
-    pub fn on_frame(&mut self, from: ServerId, cx: &Context) {
-        if self.silent_ticks > 0 && is_in_another_site(from, cx) {
-            (self.last_heard, self.silent_ticks) = (Some(from), 0);
-        }
+    pub fn on_probe_reply(&mut self, cx: &Context) {
+        self.answered_at = cx.peers.listened();
     }
 
-    pub fn on_probe_reply(&mut self) {
-        self.unanswered_ticks = 0;
+    fn unanswered_for(&self, cx: &Context) -> Duration {
+        cx.peers.listened() - self.answered_at
     }
 
-    pub fn tick(&mut self, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc, shedder: &Shedder) {
-        let passed = u32::from(!shedder.is_behind() && !cx.congestion.is_severe());
-        self.silent_ticks = self.silent_ticks.saturating_add(passed);
-        self.unanswered_ticks = self.unanswered_ticks.saturating_add(passed);
-        let is_overdue = self.silent_ticks >= SILENCE.probe_from_ticks
-            || self.unanswered_ticks > NO_REPLY.probe_from_ticks;
+    pub fn tick(&mut self, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
+        let is_overdue = cx.peers.silence_from_afar() >= SILENCE.probe_from
+            || self.unanswered_for(cx) > NO_REPLY.probe_from;
         if is_overdue {
             let layout = cx.layout();
             let placements = nearby
@@ -83,8 +75,9 @@ impl Isolation {
                 rpc.send(peer, Message::Probe);
             }
         }
-        if is_overdue || self.unanswered_ticks >= NO_REPLY.probe_from_ticks {
-            self.last_heard
+        if is_overdue || self.unanswered_for(cx) >= NO_REPLY.probe_from {
+            cx.peers
+                .last_heard_from_afar()
                 .into_iter()
                 .for_each(|peer| rpc.send(peer, Message::Probe));
         }

@@ -1,9 +1,12 @@
 //! Whether this server is cut off together with some other sites, which have no majority of its site's shards.
 //!
 //! A zone that loses its links still hears itself, so none of its servers is [isolated](super::isolation). This goes by
-//! whole sites, so that no failover can be mistaken for it, and counts ticks as that does.
+//! whole sites, so that no failover can be mistaken for it, and keeps time as that does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use directory::{LogId, SPARE_REPLICAS, ServerId, SiteId};
 use replication::TICK;
@@ -12,50 +15,53 @@ use wire::ShardId;
 use crate::{context::Context, messages::Message, rpc::Rpc};
 
 /// Heartbeats come every tick.
-const PROBE_FROM_TICKS: u32 = 2;
+const PROBE_FROM: Duration = Duration::from_millis(200);
 /// The first probe has 500 ms to be answered.
-const CUT_OFF_FROM_TICKS: u32 = 7;
+const CUT_OFF_FROM: Duration = Duration::from_millis(700);
 /// A leader that is cut off with us answers pings for another second.
-const LEASES_END_BY_TICKS: u32 = 15;
+const LEASES_END_BY: Duration = Duration::from_millis(1500);
+/// Fewer could be only the late answers to its own probes.
+const ROLLS_TO_EXPECT_MORE: u32 = 7;
 
 /// A roll of the sites that have been heard, which begins again whenever they make a majority.
 #[derive(Default)]
 pub(crate) struct Minority {
-    heard: BTreeSet<SiteId>,
-    /// Since the roll began. A server that only follows never hears a majority unasked, so its roll is `None` until it has
-    /// some reason for doubt.
-    ticks: Option<u32>,
+    /// Only later frames count.
+    began: Duration,
+    /// Since when it has awaited a majority, by the listening clock. A server that only follows never hears one unasked,
+    /// so this is `None` until it has some reason for doubt.
+    awaited_since: Option<Duration>,
     /// How many rolls in a row were full within a tick, with no probe.
     full_unasked: u32,
 }
 
 impl Minority {
-    pub fn is_cut_off(&self) -> bool {
-        self.ticks >= Some(CUT_OFF_FROM_TICKS)
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        self.waited(cx) >= Some(CUT_OFF_FROM)
     }
 
-    pub fn on_frame(&mut self, from: ServerId, cx: &Context) {
-        self.heard.extend(site_of(from, cx));
+    fn waited(&self, cx: &Context) -> Option<Duration> {
+        Some(cx.peers.listened() - self.awaited_since?)
     }
 
-    pub fn doubt(&mut self) {
-        if self.ticks.is_none() {
-            self.heard.clear();
-            self.ticks = Some(PROBE_FROM_TICKS - 1);
+    /// It probes in this tick.
+    pub fn doubt(&mut self, cx: &Context) {
+        if self.awaited_since.is_none() {
+            self.began = cx.now;
+            self.awaited_since = Some(cx.peers.listened().saturating_sub(PROBE_FROM - TICK));
         }
     }
 
-    /// A tick `counts` unless an overload could explain the silence.
-    pub fn tick(&mut self, counts: bool, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
-        let leases_have_ended = self.ticks >= Some(LEASES_END_BY_TICKS);
-        self.on_frame(cx.me, cx);
-        self.ticks = self.ticks.map(|it| it.saturating_add(counts.into()));
-        let probes = self.ticks.filter(|it| *it >= PROBE_FROM_TICKS);
+    pub fn tick(&mut self, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
+        let leases_have_ended = self.waited(cx) > Some(LEASES_END_BY);
+        let servers = cx.peers.heard_after(self.began).chain([cx.me]);
+        let sites = BTreeSet::from_iter(servers.filter_map(|id| site_of(id, cx)));
+        let probes = self.waited(cx).filter(|it| *it >= PROBE_FROM);
         let (mut in_reach, mut unheard) = (0, BTreeMap::<_, Vec<_>>::new());
         for log in nearby.iter().map(|&shard| LogId::Shard(shard)) {
             let mut heard = 0;
             for &id in cx.layout().placement(log).iter().flat_map(|it| &it.holders) {
-                match site_of(id, cx).filter(|it| !self.heard.contains(it)) {
+                match site_of(id, cx).filter(|it| !sites.contains(it)) {
                     Some(_) if probes.is_none() => {}
                     Some(site) => unheard.entry(site).or_default().push(id),
                     None => heard += 1,
@@ -71,10 +77,11 @@ impl Minority {
             false => 0,
         };
         if is_full {
-            self.heard.clear();
-            // Fewer could be only the late answers to its own probes.
-            self.ticks = (self.full_unasked >= CUT_OFF_FROM_TICKS).then_some(0);
-        } else if let Some(nth) = probes {
+            self.began = cx.now;
+            self.awaited_since =
+                (self.full_unasked >= ROLLS_TO_EXPECT_MORE).then_some(cx.peers.listened());
+        } else if let Some(waited) = probes {
+            let nth = waited.as_millis() / TICK.as_millis();
             for servers in unheard.into_values() {
                 rpc.send(servers[nth as usize % servers.len()], Message::Probe);
             }

@@ -15,7 +15,6 @@ use crate::{
     context::Context,
     control::CHECK_IN_INTERVAL,
     messages::{Call, Message},
-    overload::Shedder,
     rpc::Rpc,
     time::cold_start,
 };
@@ -42,7 +41,7 @@ pub(crate) struct HealthMonitor {
     /// Since when each of those, or any shard that owes us a verdict, has been asked in vain.
     awaited: BTreeMap<ShardId, Duration>,
     pub isolation: Isolation,
-    pub minority: Minority,
+    minority: Minority,
     /// For how much longer it may stay out of the routes in order to catch up.
     catch_up_ticks: u32,
     next_ping: Duration,
@@ -97,14 +96,7 @@ impl HealthMonitor {
         self.nearby = nearby;
     }
 
-    pub fn tick(
-        &mut self,
-        health: Health,
-        is_behind: bool,
-        cx: &Context,
-        rpc: &mut Rpc,
-        shedder: &Shedder,
-    ) {
+    pub fn tick(&mut self, health: Health, is_behind: bool, cx: &Context, rpc: &mut Rpc) {
         self.catch_up_ticks = match health {
             Health::NoTime | Health::NoNonces | Health::CutOff => MAX_CATCH_UP_TICKS,
             _ if is_behind => self.catch_up_ticks.saturating_sub(1),
@@ -117,9 +109,8 @@ impl HealthMonitor {
             peers.extend(self.has_time);
             self.ask_time(peers, cx, rpc);
         }
-        self.isolation.tick(&self.nearby, cx, rpc, shedder);
-        let counts = !shedder.is_behind() && !cx.congestion.is_severe();
-        self.minority.tick(counts, &self.nearby, cx, rpc);
+        self.isolation.tick(&self.nearby, cx, rpc);
+        self.minority.tick(&self.nearby, cx, rpc);
         self.awaited.retain(|&shard, since| {
             let log = LogId::Shard(shard);
             cx.layout().placement(log).is_some() && !rpc.answered_within(log, now - *since, now)
@@ -156,13 +147,13 @@ impl HealthMonitor {
     pub fn on_overdue_verdicts(&mut self, shards: impl Iterator<Item = ShardId>, cx: &Context) {
         for shard in shards {
             self.await_answers([shard], cx.now);
-            self.minority.doubt();
+            self.minority.doubt(cx);
         }
     }
 
     /// Whether too few other sites can be heard for its site's vehicles to be served from here.
-    pub fn is_isolated(&self) -> bool {
-        self.isolation.is_isolated() || self.minority.is_cut_off()
+    pub fn is_isolated(&self, cx: &Context) -> bool {
+        self.isolation.is_isolated(cx) || self.minority.is_cut_off(cx)
     }
 
     /// They are pinged until they answer.
@@ -215,7 +206,7 @@ impl HealthMonitor {
                 Health::NoKeys
             }
             _ if !has_nonces => Health::NoNonces,
-            _ if self.is_isolated() => Health::CutOff,
+            _ if self.is_isolated(cx) => Health::CutOff,
             _ if !self.reaches_its_shards(cx, rpc) => Health::CutOff,
             _ if self.catch_up_ticks > 0 => Health::CatchingUp,
             _ if directory

@@ -157,9 +157,12 @@ impl RaftGroup {
         } else if let Some(Remedy::TransferLeadership(quicker)) = slow.remedy(cx.me, self.log) {
             self.transfer_to_any(quicker);
         } else if slow.is_starved() {
-            self.transfer_to_any(slow.successors_among(&self.replica.status(cx.now).voters));
+            self.transfer_to_any(
+                cx.peers
+                    .successors_among(&self.replica.status(cx.now).voters),
+            );
         } else {
-            self.transfer_to_preferred(slow, cx);
+            self.transfer_to_preferred(cx);
         }
     }
 
@@ -169,15 +172,17 @@ impl RaftGroup {
     }
 
     /// Returns whether it leads an open shard, and has found a voter with room for that.
-    pub fn transfer_to_an_idle_voter(&mut self, slow: &SlowServers, cx: &Context) -> bool {
+    pub fn transfer_to_an_idle_voter(&mut self, cx: &Context) -> bool {
         if self.leadership.working_leader.map(|it| it.0) != Some(cx.me)
             || !matches!(self.log, LogId::Shard(id) if cx.layout().phase(id) == Some(Phase::Open))
         {
             return false;
         }
         // The nearest, since all that this server receives for the shard must then cross that link.
-        let mut voters = slow.successors_among(&self.replica.status(cx.now).voters);
-        voters.retain(|&it| slow.has_room(it));
+        let mut voters = cx
+            .peers
+            .successors_among(&self.replica.status(cx.now).voters);
+        voters.retain(|&it| cx.peers.has_room(it));
         self.transfer_to_any(voters)
     }
 
@@ -188,7 +193,7 @@ impl RaftGroup {
     }
 
     /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
-    fn transfer_to_preferred(&mut self, slow: &SlowServers, cx: &Context) {
+    fn transfer_to_preferred(&mut self, cx: &Context) {
         let Some(placement) = cx.layout().placement(self.log) else {
             return;
         };
@@ -197,7 +202,7 @@ impl RaftGroup {
             self.leadership.transfer_back_after = TRANSFER_BACK_AFTER;
         }
         if preferred != cx.me
-            && slow.has_room(preferred)
+            && cx.peers.has_room(preferred)
             && !self.is_left_behind(preferred)
             && !self.replica.has_just_fed(preferred, cx.now)
             && steady_for >= self.leadership.transfer_back_after

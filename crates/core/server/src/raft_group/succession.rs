@@ -8,12 +8,7 @@ use std::time::Duration;
 use directory::ServerId;
 
 use super::RaftGroup;
-use crate::{
-    Counters,
-    context::Context,
-    rpc::{OUTAGE, Rpc},
-    slow::SlowServers,
-};
+use crate::{Counters, context::Context, peers::OUTAGE, rpc::Rpc, slow::SlowServers};
 
 /// Time for a request for pre-votes to reach the next voter, which may have missed the leader a little sooner.
 const TURN: Duration = Duration::from_millis(25);
@@ -35,14 +30,14 @@ pub(super) struct Succession {
 
 impl RaftGroup {
     /// `peer` has fallen silent, or closed its connection. `is_fit` is whether this server would lead well.
-    pub fn on_missed(&mut self, peer: ServerId, is_fit: bool, cx: &Context, rpc: &Rpc) {
+    pub fn on_missed(&mut self, peer: ServerId, is_fit: bool, cx: &Context) {
         self.replica.doubt_follower(peer);
         if !self.replica.doubt_leader(peer) {
             return;
         }
         let target = cx.layout().placement(self.log).map(|it| it.target);
         let others = target.into_iter().flatten();
-        let others = others.filter(|it| *it != peer && !rpc.peers.is_closed(*it));
+        let others = others.filter(|it| *it != peer && !cx.peers.is_closed(*it));
         let mut place = others.take_while(|it| *it != cx.me).count();
         if !is_fit || self.is_left_behind(cx.me) {
             place += directory::REPLICAS - 1;
@@ -80,7 +75,7 @@ impl RaftGroup {
 
     pub(super) fn follow_succession(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         rpc: &mut Rpc,
         counters: &mut Counters,
     ) {
@@ -102,7 +97,7 @@ impl RaftGroup {
         counters.elections += u64::from(has_won);
         let was_missed = (known.missed_at.take()).is_some_and(|at| cx.now < at + OUTAGE);
         if was_missed {
-            rpc.peers.on_deposed(former, has_won, cx.now);
+            cx.peers.on_deposed(former, has_won, cx.now);
         }
         if leader == cx.me && self.shard().is_some_and(|it| !it.is_importing()) {
             self.succession.elected_at = Some(cx.now);

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use directory::{LogId, Placement, ServerId};
 
-use super::Peers;
+use crate::peers::Peers;
 
 /// Even idle neighbours exchange a latency probe every second.
 pub(super) const SILENCE: Duration = Duration::from_millis(1500);

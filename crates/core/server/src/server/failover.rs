@@ -14,7 +14,7 @@ impl Server {
     /// Call it once a turn, before replicas send what they have.
     pub(super) fn replace_missed_leaders(&mut self) {
         let (now, allowance) = (self.cx.now, self.cx.congestion.allowance());
-        for peer in (self.rpc.peers).take_missed(self.load.shedder.waited(), allowance, now) {
+        for peer in (self.cx.peers).take_missed(self.load.shedder.waited(), allowance, now) {
             self.on_missed(peer, |it| !it.replica.has_seen_stalls());
         }
         let is_due = |it: &RaftGroup| it.stands_at().is_some_and(|at| now >= at);
@@ -22,7 +22,7 @@ impl Server {
             (self.raft_groups.replicating(is_due)).for_each(RaftGroup::stand_for_election);
             self.plan_candidacies();
         }
-        self.load.counters.needless_elections = self.rpc.peers.needless_elections;
+        self.load.counters.needless_elections = self.cx.peers.needless_elections;
     }
 
     /// Call it at every tick, after the replicas have had theirs. Overload explains late commits, and an election would add to it.
@@ -33,9 +33,9 @@ impl Server {
         let is_fit = self.is_fit_to_lead();
         for raft_group in self.raft_groups.values_mut() {
             // One that says that it is busy, or is already suspected, is left to `slow`.
-            let has_no_excuse = |leader| self.slow.has_room(leader);
+            let has_no_excuse = |leader| self.cx.peers.has_room(leader);
             if let Some(leader) = raft_group.replica.leader_that_has_stalled(has_no_excuse) {
-                raft_group.on_missed(leader, is_fit, &self.cx, &self.rpc);
+                raft_group.on_missed(leader, is_fit, &self.cx);
             }
         }
         self.plan_candidacies();
@@ -51,7 +51,7 @@ impl Server {
     pub(super) fn on_missed(&mut self, peer: ServerId, heed: impl Fn(&RaftGroup) -> bool) {
         let is_fit = self.is_fit_to_lead();
         for raft_group in self.raft_groups.replicating(heed) {
-            raft_group.on_missed(peer, is_fit, &self.cx, &self.rpc);
+            raft_group.on_missed(peer, is_fit, &self.cx);
         }
         self.plan_candidacies();
     }
@@ -64,6 +64,6 @@ impl Server {
     pub(super) fn watch_peers_until(&mut self, due: Duration) -> Duration {
         let others = [self.next_candidacy, self.rpc.next_pulse()];
         let due = others.into_iter().flatten().fold(due, Duration::min);
-        (self.rpc.peers).end_turn(due, self.cx.congestion.allowance(), self.cx.now)
+        (self.cx.peers).end_turn(due, self.cx.congestion.allowance(), self.cx.now)
     }
 }

@@ -326,7 +326,8 @@ impl Server {
             .for_each(|time| self.cx.clock.recall(time));
         self.cx.redirects.follow(&directory);
         self.ingress.follow_routes(&self.cx, &mut self.rpc);
-        self.slow
+        self.cx
+            .peers
             .follow_layout(self.cx.me, &directory.layout, self.cx.now);
         self.health_monitor
             .watch(self.cx.me, &directory.layout, self.cx.now);

@@ -40,7 +40,7 @@ impl Shard {
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
         if self.leader.is_some() && !replica.is_short() {
             self.reads.silent = self.history.silent(cx.layout());
-            self.reads.silent.extend(rpc.peers.closed());
+            self.reads.silent.extend(cx.peers.closed());
             (self.reads.silent).extend(replica.silent_followers(cx.congestion.allowance()));
         }
     }

@@ -5,8 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::peak::Peak;
-use crate::{Histogram, messages::DiskLag};
+use crate::{Histogram, messages::DiskLag, peers::Peak};
 
 /// Syncs this slow are beyond any busy disk.
 const MIN_SYNC_LAG: Duration = Duration::from_millis(200);

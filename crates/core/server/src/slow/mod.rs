@@ -2,7 +2,7 @@
 //!
 //! A server is a poor judge of itself, so its *neighbours* judge it: those with which it shares a log.
 //!
-//! 1. Each neighbour times its round trips ([`link`]) and hears of its [`disk`], and *suspects* a server that lags
+//! 1. Each neighbour times its round trips ([`Link`]) and hears of its [`disk`], and *suspects* a server that lags
 //!    far more than its other neighbours do. If most lag alike, or the judge is itself the slow one, nobody stands out.
 //! 2. A leader whose disk three voters suspect transfers the lead to one of them. If they suspect its round trips, they
 //!    elect another without a word from it ([`takeover`]).
@@ -18,10 +18,7 @@
 
 mod disk;
 mod ejection;
-mod link;
-mod median;
 mod output;
-mod peak;
 mod rate;
 mod self_checks;
 mod starvation;
@@ -30,11 +27,10 @@ mod takeover;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{Layout, LogId, ServerId};
+use directory::{LogId, ServerId};
 
 use ejection::{Ejection, Standing};
 
-use link::{Link, SERIOUS_LAG, Usual};
 use output::Output;
 use replication::{Replica, quorum::RecoveryState};
 use self_checks::SelfChecks;
@@ -49,11 +45,9 @@ use crate::{
     load::Load,
     messages::{DiskLag, LatencyProbe, Message, Strain, Suspicion, Symptom},
     overload::congestion::{self, Congestion},
+    peers::{Link, OUTAGE, SERIOUS_LAG, Usual},
     rpc::Rpc,
 };
-
-/// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
-const OUTAGE: Duration = Duration::from_secs(1);
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.
@@ -82,7 +76,6 @@ pub(crate) enum Remedy {
 }
 
 pub(crate) struct SlowServers {
-    links: BTreeMap<ServerId, Link>,
     /// By who is suspected and by whom. Both are neighbours or this server, which bounds them.
     suspicions: BTreeMap<(ServerId, ServerId), (Suspicion, Duration)>,
     pub checks: SelfChecks,
@@ -113,7 +106,6 @@ pub(crate) struct SlowServers {
 impl SlowServers {
     pub fn new(now: Duration) -> Self {
         Self {
-            links: BTreeMap::new(),
             suspicions: BTreeMap::new(),
             checks: SelfChecks::new(),
             starvation: Starvation::default(),
@@ -144,21 +136,15 @@ impl SlowServers {
         self.starvation.is_starved
     }
 
-    /// The neighbours that say so. See [`Strain::is_straggler`].
-    pub fn stragglers(&self, now: Duration) -> Vec<ServerId> {
-        let says_so = |link: &Link| link.strain(now).is_some_and(|it| it.is_straggler);
-        let links = self.links.iter().filter(|(_, link)| says_so(link));
-        links.map(|(&id, _)| id).collect()
-    }
-
     /// What each neighbour says that its last sync took, unless it was quick.
     /// None is known while our own disk has flushes to write, as theirs then have.
-    pub fn sync_times(&self, now: Duration) -> BTreeMap<ServerId, Duration> {
+    pub fn sync_times(&self, cx: &Context) -> BTreeMap<ServerId, Duration> {
+        let now = cx.now;
         if now < self.checks.disk.quiet_from {
             return BTreeMap::new();
         }
         let said = |link: &Link| Some(Duration::from_millis(link.disk_lag(now)?.sync_ms.into()));
-        (self
+        (cx.peers
             .links
             .iter()
             .filter_map(|(&id, link)| Some((id, said(link)?))))
@@ -175,104 +161,18 @@ impl SlowServers {
         }
     }
 
-    /// The least round trip to `server`, or else to a neighbour in its site.
-    pub fn distance_to(&self, server: ServerId, cx: &Context) -> Option<Duration> {
-        let site = cx.layout().members.get(&server)?.site;
-        let timed =
-            (self.links.iter()).filter(|(_, it)| it.site == site && it.distance < Duration::MAX);
-        Some(
-            timed
-                .min_by_key(|(id, it)| (**id != server, it.distance))?
-                .1
-                .distance,
-        )
-    }
-
-    pub fn congestion(&self, now: Duration) -> Congestion {
-        let said = |link: &Link| Some((link.site, link.its_usual_lag(now)?));
-        Congestion::among(self.links.values().filter_map(said), self.usual_lag)
-    }
-
-    pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
-        let shared = layout
-            .placements()
-            .filter(|(_, placement)| placement.holders.contains(&me));
-        let mut before = std::mem::take(&mut self.links);
-        for &id in shared.flat_map(|(_, placement)| &placement.holders) {
-            if let Some(member) = layout
-                .members
-                .get(&id)
-                .filter(|_| id != me && !layout.removed.contains(&id))
-            {
-                self.links
-                    .entry(id)
-                    .or_insert_with(|| before.remove(&id).unwrap_or(Link::new(member.site, now)));
-            }
-        }
-    }
-
-    pub fn on_latency_probe(&mut self, from: ServerId, probe: LatencyProbe, now: Duration) {
-        if let Some(link) = self.links.get_mut(&from) {
-            link.on_latency_probe(probe, now);
-        }
-    }
-
-    pub fn on_unheard(&mut self, from: ServerId, mut servers: Vec<ServerId>) {
-        servers.retain(|id| self.links.contains_key(id));
-        if let Some(link) = self.links.get_mut(&from) {
-            link.unheard = servers;
-        }
-    }
-
-    pub fn on_strain(&mut self, from: ServerId, strain: Strain) {
-        if let Some(link) = self.links.get_mut(&from) {
-            link.strain = Some(strain);
-        }
-    }
-
-    /// False if either has been removed, or has said that it does not hear the other.
-    pub fn are_linked(&self, a: ServerId, b: ServerId, cx: &Context) -> bool {
-        let hears = |one, other| {
-            !cx.layout().removed.contains(&one)
-                && self
-                    .links
-                    .get(&one)
-                    .is_none_or(|link| !(link.is_heard(cx.now) && link.unheard.contains(&other)))
-        };
-        hears(a, b) && hears(b, a)
+    pub fn congestion(&self, cx: &Context) -> Congestion {
+        let said = |link: &Link| Some((link.site, link.its_usual_lag(cx.now)?));
+        Congestion::among(cx.peers.links.values().filter_map(said), self.usual_lag)
     }
 
     pub fn on_suspicion(&mut self, from: ServerId, suspicion: Suspicion, cx: &Context) {
-        let is_known = |id| id == cx.me || self.links.contains_key(&id);
+        let is_known = |id| id == cx.me || cx.peers.links.contains_key(&id);
         if is_known(from) && is_known(suspicion.server) && from != suspicion.server {
             self.suspicions
                 .insert((suspicion.server, from), (suspicion, cx.now));
             self.judge_self(cx);
         }
-    }
-
-    /// Whether this server suspects `neighbour`, or it says itself that it is slow.
-    pub fn seems_slow(&self, neighbour: ServerId) -> bool {
-        self.links
-            .get(&neighbour)
-            .is_some_and(|link| link.symptom().is_some() || link.says_it_is_slow())
-    }
-
-    /// Whether `neighbour` could take on a lead, as far as this server can tell.
-    pub fn has_room(&self, neighbour: ServerId) -> bool {
-        !self.seems_slow(neighbour)
-            && !self
-                .links
-                .get(&neighbour)
-                .is_some_and(Link::says_it_has_no_room)
-    }
-
-    /// The other `voters` that are not slow. Those with room come first, and then the nearest, to spare this site's vehicles.
-    pub fn successors_among(&self, voters: &[ServerId]) -> Vec<ServerId> {
-        let is_fit = |id: &ServerId| voters.contains(id) && !self.seems_slow(*id);
-        let mut fit = Vec::from_iter(self.links.keys().copied().filter(is_fit));
-        fit.sort_by_key(|id| (!self.has_room(*id), self.links[id].distance));
-        fit
     }
 
     /// What to do about `leader`, if enough of `log`'s voters suspect it to do without it.
@@ -301,7 +201,7 @@ impl SlowServers {
         &mut self,
         replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
         oldest_write: Option<Duration>,
-        cx: &Context,
+        cx: &mut Context,
         rpc: &mut Rpc,
         load: &Load,
     ) {
@@ -310,10 +210,10 @@ impl SlowServers {
         self.checks.count_work(cx, load);
         self.checks.disk.time_flushes(oldest_write, now);
         self.suspicions.retain(|(_, by), (_, repeated_at)| {
-            let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
+            let heard_at = cx.peers.links.get(by).and_then(|link| link.heard_at(now));
             heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
         });
-        let heard = self.links.values().filter(|link| link.is_heard(now));
+        let heard = cx.peers.links.values().filter(|link| link.is_heard(now));
         self.usual_lag = congestion::reached_by_most(heard.map(|link| (link.site, link.last_lag)));
         let is_usual = self.ejection.cause().is_none() && !self.most_links_lag();
         let [sent, bulk] =
@@ -321,13 +221,21 @@ impl SlowServers {
         self.output.tick(sent, bulk, is_usual, now);
         self.output.count_pages(load.page_bytes, is_usual, now);
         let site = cx.layout().members.get(&cx.me).map(|me| me.site);
-        for link in self.links.values().filter(|link| Some(link.site) != site) {
+        for link in cx
+            .peers
+            .links
+            .values()
+            .filter(|link| Some(link.site) != site)
+        {
             self.output.on_carried(link.empty_at);
         }
         self.told_bytes = 0.0;
         self.check_output(cx, rpc, load);
         if cx.congestion.is_severe() {
-            self.links.values_mut().for_each(|link| link.let_drain(now));
+            cx.peers
+                .links
+                .values_mut()
+                .for_each(|link| link.let_drain(now));
             self.longest_queue = self.longest_queue.max(self.usual_lag);
         }
         self.check_for_choking(cx);
@@ -343,7 +251,7 @@ impl SlowServers {
             self.ejection.fail_any_trial(now);
         }
         let padding = self.ejection.tick(sent, self.output.need(), cx);
-        let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
+        let heard = || cx.peers.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
             heard().for_each(|(&to, _)| rpc.send(to, Message::Padding(vec![0; bytes].into())));
         }
@@ -353,7 +261,7 @@ impl SlowServers {
             None => 1,
         });
         let needs_all = heartbeat_links.sum::<usize>() < ENOUGH_TO_COMPARE
-            && self.links.values().any(Link::is_lagging);
+            && cx.peers.links.values().any(Link::is_lagging);
         // If most links lag, more probes would only join the queue that they share.
         let has_room = !cx.congestion.is_severe() && !self.most_links_lag();
         self.send_latency_probes(cx, rpc, |link, _| {
@@ -381,7 +289,7 @@ impl SlowServers {
     /// A site's servers may share a link, which this does not cross. A burst that builds up slowly delays nobody until
     /// our own links lag. A sudden one waits for the word to arrive, or others' probes would queue behind it with no excuse.
     fn tell_of_a_burst(&self, is_sudden: bool, cx: &Context, rpc: &mut Rpc) {
-        let worst = self.links.values().map(|it| (it.site, it.worst_lag()));
+        let worst = cx.peers.links.values().map(|it| (it.site, it.worst_lag()));
         if let Some(me) = cx.layout().members.get(&cx.me)
             && (is_sudden || congestion::reached_by_most(worst) > BULK_LAG)
         {
@@ -413,13 +321,13 @@ impl SlowServers {
     pub fn end_turn<'a>(
         &mut self,
         replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
-        cx: &Context,
+        cx: &mut Context,
         rpc: &mut Rpc,
         load: &Load,
     ) {
         self.check_output(cx, rpc, load);
         // On a narrow link the queue grows faster than time passes, so a verdict does not wait for the tick.
-        if self.links.values().any(Link::is_about_to_be_suspected) {
+        if cx.peers.links.values().any(Link::is_about_to_be_suspected) {
             self.judge_neighbours(replicas, cx, rpc);
         }
         let now = cx.now;
@@ -439,12 +347,12 @@ impl SlowServers {
     fn judge_neighbours<'a>(
         &mut self,
         replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
-        cx: &Context,
+        cx: &mut Context,
         rpc: &mut Rpc,
     ) {
         self.compare_links(cx);
 
-        for (&server, link) in &self.links {
+        for (&server, link) in &cx.peers.links {
             if let Some(symptom) = link.symptom() {
                 let led = replicas.clone().filter(|(_, replica)| {
                     replica.leader() == Some(server)
@@ -465,19 +373,32 @@ impl SlowServers {
 
     fn send_latency_probes(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         rpc: &mut Rpc,
         is_due: impl Fn(&Link, bool) -> bool,
     ) {
-        let (now, is_slow) = (cx.now, self.slowness().is_some());
-        let sees_only_lag = self.compared_at >= self.prompt_at + REPORT_ONLY_LAG_AFTER;
+        let (now, own) = (cx.now, &self.checks);
+        let probe = LatencyProbe {
+            sent_us: now.as_micros() as u64,
+            echo: None,
+            disk_lag: own.disk.lag(now),
+            is_busy: own.is_busy(now),
+            is_slow: self.slowness().is_some(),
+            sees_only_lag: self.compared_at >= self.prompt_at + REPORT_ONLY_LAG_AFTER,
+            usual_lag_ms: self.usual_lag.as_millis().try_into().unwrap_or(u32::MAX),
+            declines_to_lead: own.swamp.declines_to_lead(now),
+            queue_ms: own.queue.as_millis().try_into().unwrap_or(u16::MAX),
+        };
         let strain = self.strain();
-        let unheard = self.links.iter().filter(|(_, link)| link.is_silent(now));
+        let unheard = cx
+            .peers
+            .links
+            .iter()
+            .filter(|(_, link)| link.is_silent(now));
         let unheard = Vec::from_iter(unheard.map(|(&id, _)| id));
-        for (&to, link) in &mut self.links {
+        for (&to, link) in &mut cx.peers.links {
             if is_due(link, rpc.has_frame_for(to)) {
-                let probe = link.probe(&self.checks, is_slow, sees_only_lag, self.usual_lag, now);
-                rpc.send(to, Message::LatencyProbe(probe));
+                rpc.send(to, Message::LatencyProbe(link.stamp(probe, now)));
                 if !unheard.is_empty() {
                     rpc.send(to, Message::Unheard(unheard.clone()));
                 }
@@ -489,11 +410,16 @@ impl SlowServers {
     }
 
     /// Each is compared with those outside its own site, so that a whole slow site stands out too.
-    fn compare_links(&mut self, cx: &Context) {
+    fn compare_links(&mut self, cx: &mut Context) {
         let (now, home) = (cx.now, cx.layout().members.get(&cx.me).map(|me| me.site));
         let elapsed = now - std::mem::replace(&mut self.compared_at, now);
         let compare = |link: &Link| {
-            let others = || self.links.values().filter(|other| other.site != link.site);
+            let others = || {
+                cx.peers
+                    .links
+                    .values()
+                    .filter(|other| other.site != link.site)
+            };
             let usual_disk = || {
                 self.checks
                     .disk
@@ -507,8 +433,8 @@ impl SlowServers {
                 .flatten();
             (usual, link.disk_lag(now).is_some_and(is_slow))
         };
-        let compared = Vec::from_iter(self.links.values().map(compare));
-        for (link, (usual, is_disk_slow)) in self.links.values_mut().zip(compared) {
+        let compared = Vec::from_iter(cx.peers.links.values().map(compare));
+        for (link, (usual, is_disk_slow)) in cx.peers.links.values_mut().zip(compared) {
             link.judge(usual, is_disk_slow, elapsed, now);
         }
     }
@@ -517,7 +443,12 @@ impl SlowServers {
     /// every round trip is late, unlike its neighbours', leaves the routes while that is so.
     fn check_for_choking(&mut self, cx: &Context) {
         let (now, site) = (cx.now, cx.layout().members.get(&cx.me).map(|me| me.site));
-        let elsewhere = || self.links.values().filter(|link| Some(link.site) != site);
+        let elsewhere = || {
+            cx.peers
+                .links
+                .values()
+                .filter(|link| Some(link.site) != site)
+        };
         let prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
         if std::mem::replace(&mut self.prompt_at, prompt_at) != prompt_at {
             self.longest_queue = self.checks.queue;
@@ -557,7 +488,11 @@ impl SlowServers {
             is_halting: self.checks.is_halting(),
             unusual_load: (self.checks.has_unusual_load()).then(|| self.strain().datagrams_per_s),
         };
-        let neighbours = self.links.values().filter_map(|link| link.strain(cx.now));
+        let neighbours = cx
+            .peers
+            .links
+            .values()
+            .filter_map(|link| link.strain(cx.now));
         self.starvation.tick(&reading, neighbours, cx.now);
         // A loop that mostly waits for a core hears late of its syncs too.
         if self.starvation.waited_percent > 50 {
@@ -573,10 +508,11 @@ impl SlowServers {
         let is_elsewhere = |link: &Link| link.site != me.site;
         let suspicions = || {
             self.suspicions_of(cx.me)
-                .filter(|(by, _)| self.links.get(by).is_some_and(is_elsewhere))
+                .filter(|(by, _)| cx.peers.links.get(by).is_some_and(is_elsewhere))
         };
         let suspecting = suspicions().count();
-        let heard = self
+        let heard = cx
+            .peers
             .links
             .values()
             .filter(|link| is_elsewhere(link) && link.is_heard(cx.now))

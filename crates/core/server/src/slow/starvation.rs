@@ -9,8 +9,7 @@
 
 use std::time::Duration;
 
-use super::median::median;
-use crate::{messages::Strain, overload::congestion::MIN_LAG};
+use crate::{messages::Strain, overload::congestion::MIN_LAG, peers::median};
 
 /// How many ticks are judged together. A stall of any length spoils only one such window.
 const WINDOW_TICKS: u32 = 10;

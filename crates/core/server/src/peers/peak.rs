@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Each reading is remembered for one to two spans.
-pub(super) struct Peak {
+pub(crate) struct Peak {
     span: Duration,
     /// In the present span, and in the one before.
     worst: [Duration; 2],

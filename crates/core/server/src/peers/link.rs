@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use directory::{ServerId, SiteId};
 
-use super::{OUTAGE, median::median, peak::Peak, self_checks::SelfChecks};
+use super::{OUTAGE, median::median, peak::Peak};
 use crate::{
     messages::{DiskLag, LatencyProbe, Strain, Symptom},
     overload::congestion::MIN_LAG,
@@ -26,7 +26,7 @@ const FRESH_FOR: Duration = ms(250);
 /// So little lag is only jitter.
 const NO_QUEUE: Duration = ms(5);
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
-pub(super) const SERIOUS_LAG: Duration = ms(150);
+pub(crate) const SERIOUS_LAG: Duration = ms(150);
 /// A slow disk delays no commit at first, so there is time to be sure.
 const DISK_EVIDENCE_IS_SLOWER_BY: u32 = 5;
 
@@ -36,7 +36,7 @@ const WORST_LAG_SPAN: Duration = Duration::from_secs(15);
 /// The least round trip rises by 1 ms a minute. So a new route becomes distance within hours.
 const DISTANCE_AGES_SLOWER_BY: u32 = 60_000;
 
-pub(super) struct Link {
+pub(crate) struct Link {
     pub site: SiteId,
     began: Duration,
     sent_at: Duration,
@@ -105,7 +105,7 @@ impl Plateau {
 
 /// The medians that a link is compared with.
 #[derive(Clone, Copy)]
-pub(super) struct Usual {
+pub(crate) struct Usual {
     lag: Duration,
     worst_lag: Duration,
 }
@@ -175,30 +175,13 @@ impl Link {
             }
     }
 
-    pub fn probe(
-        &mut self,
-        own: &SelfChecks,
-        is_slow: bool,
-        sees_only_lag: bool,
-        usual_lag: Duration,
-        now: Duration,
-    ) -> LatencyProbe {
+    /// Adds the echo to a `probe` that is about to be sent.
+    pub fn stamp(&mut self, probe: LatencyProbe, now: Duration) -> LatencyProbe {
         self.sent_at = now;
         let held_us = |since: Duration| u32::try_from((now - since).as_micros()).ok();
-        LatencyProbe {
-            sent_us: now.as_micros() as u64,
-            echo: self
-                .unechoed
-                .take()
-                .and_then(|(sent_us, since)| Some((sent_us, held_us(since)?))),
-            disk_lag: own.disk.lag(now),
-            is_busy: own.is_busy(now),
-            is_slow,
-            sees_only_lag,
-            usual_lag_ms: usual_lag.as_millis().try_into().unwrap_or(u32::MAX),
-            declines_to_lead: own.swamp.declines_to_lead(now),
-            queue_ms: own.queue.as_millis().try_into().unwrap_or(u16::MAX),
-        }
+        let echo =
+            (self.unechoed.take()).and_then(|(sent_us, since)| Some((sent_us, held_us(since)?)));
+        LatencyProbe { echo, ..probe }
     }
 
     pub fn on_latency_probe(&mut self, probe: LatencyProbe, now: Duration) {

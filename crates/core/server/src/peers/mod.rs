@@ -1,12 +1,24 @@
-//! What is known of each peer: when it was last heard, whether its connection has closed, and how well it keeps its promises.
+//! The one table of what is known of each peer: when it was last heard, whether its connection has closed, how well it keeps its
+//! promises, and for a [neighbour](neighbours) its round trips and its disk. Failover, routes, slowness and the search for leaders all read it.
 //!
-//! A peer is *missed* once a frame that it [promised](super::pulses) is late by a margin. The margin follows how late that peer has
+//! A peer is *missed* once a frame that it promised is late by a margin. The margin follows how late that peer has
 //! been, and how late our own loop has: a server that was paused cannot tell who else was, and its host is like theirs.
 //! Lateness is forgotten within seconds, unless it cost a needless election. No promise to users rests on any of this.
+
+mod link;
+mod median;
+mod neighbours;
+mod peak;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::ServerId;
+
+pub(crate) use self::{
+    link::{Link, SERIOUS_LAG, Usual},
+    median::median,
+    peak::Peak,
+};
 
 /// Several times the jitter of a sound link and a loop that is not busy.
 const LEAST_MARGIN: Duration = Duration::from_millis(30);
@@ -16,7 +28,7 @@ const HALF_LIFE: Duration = Duration::from_secs(3);
 /// What is assumed of a peer that has kept no promise for [`STRANGER_AFTER`]. It makes the margin about three ticks.
 const UNKNOWN_LATENESS: Duration = Duration::from_millis(80);
 const STRANGER_AFTER: Duration = Duration::from_secs(5);
-/// A longer silence was no stall, and no margin should wait it out.
+/// A longer silence was no stall. No margin should wait it out, and to come back from it once is not slowness.
 pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
 /// So a peer that stalls now and then costs one election in this long.
 const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(3600);
@@ -26,6 +38,11 @@ const TIMES_STALL: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Peers {
     all: BTreeMap<ServerId, Peer>,
+    /// Kept apart because every turn looks at them, and they are few even in a large group.
+    pub links: BTreeMap<ServerId, Link>,
+    listened: Duration,
+    /// The first peer in another site to be heard since a tick, and the listening clock then.
+    heard_from_afar: (Option<ServerId>, Duration),
     /// When each peer that has promised a frame should send it, by our clock.
     promised: BTreeMap<ServerId, Duration>,
     turn_due: Option<Duration>,
@@ -74,7 +91,10 @@ impl Peer {
 
 impl Peers {
     /// Any frame keeps the last promise, and ends it.
-    pub fn on_frame(&mut self, from: ServerId, now: Duration) {
+    pub fn on_frame(&mut self, from: ServerId, is_afar: bool, now: Duration) {
+        if is_afar && !self.silence_from_afar().is_zero() {
+            self.heard_from_afar = (Some(from), self.listened);
+        }
         let peer = self.all.entry(from).or_default();
         (peer.heard_at, peer.is_closed) = (Some(now), false);
         let was_missed = peer.missed_since.is_some();
@@ -121,12 +141,27 @@ impl Peers {
         heard_at.is_some_and(|at| now < at + span)
     }
 
-    /// Those that have sent a frame since `since`, or then.
-    pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = ServerId> {
+    /// A clock for judging silence. It moves by a tick at each tick, so a pause of this process hardly shows on it. It stands
+    /// still while the loop is behind or the group is congested.
+    pub fn listened(&self) -> Duration {
+        self.listened
+    }
+
+    /// For how long no other site has been heard, by that clock.
+    pub fn silence_from_afar(&self) -> Duration {
+        self.listened - self.heard_from_afar.1
+    }
+
+    pub fn last_heard_from_afar(&self) -> Option<ServerId> {
+        self.heard_from_afar.0
+    }
+
+    /// Those that have sent a frame later than `since`.
+    pub fn heard_after(&self, since: Duration) -> impl Iterator<Item = ServerId> {
         let heard = self
             .all
             .iter()
-            .filter(move |it| it.1.heard_at >= Some(since));
+            .filter(move |it| it.1.heard_at > Some(since));
         heard.map(|(&id, _)| id)
     }
 
@@ -176,7 +211,8 @@ impl Peers {
         self.promised[&id] + LEAST_MARGIN + lateness.max(stall)
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    pub fn tick(&mut self, is_overloaded: bool, now: Duration) {
+        self.listened += replication::TICK * u32::from(!is_overloaded);
         // A pause shows nothing to have become better.
         let passed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * replication::TICK);
         let left = 1.0 - std::f32::consts::LN_2 * passed.div_duration_f32(HALF_LIFE);
