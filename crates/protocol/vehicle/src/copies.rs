@@ -17,8 +17,8 @@ const FREE_DEBT: u16 = 3 * COST;
 /// One for each further address. Two dark sites can take only two.
 const MOST_COPIES: u8 = 3;
 
-/// Answers for which one loss has it try a single copy first.
-const LOSSY_FOR: u8 = 80;
+/// A loss is remembered for so many answers. One may have been a dead server, but after a second it tries a single copy first.
+const LOSS: u8 = 80;
 /// A quiet group makes a few reports wait this long for their batch, too seldom for the samples to show.
 const LONGEST_BATCH_MS: u32 = 100;
 const SAMPLES: usize = 8;
@@ -28,16 +28,16 @@ pub(crate) struct Copies {
     /// The round trips of the last packets that were first tries, newest first. 0 is none.
     samples_ms: [u16; SAMPLES],
     debt: u16,
-    /// For how many more answers the radio counts as one that loses packets.
-    lossy_for: u8,
+    /// Each adds [`LOSS`], and each answer takes one off.
+    losses: u8,
     /// Since the last answer.
     pub count: u8,
 }
 
 impl Copies {
-    /// How long after the last packet to copy it, or `None` if it is not to be. `fans_out` says that there are other paths,
-    /// and that none is known to be the right one.
-    pub fn wait(&self, is_urgent: bool, fans_out: bool) -> Option<Duration> {
+    /// How long after the last packet to copy it, or `None` if it is not to be. Up to `fan_out` copies may go together.
+    /// A vehicle that `is_trying_home` has good reason to expect a loss.
+    pub fn wait(&self, is_urgent: bool, fan_out: u8, is_trying_home: bool) -> Option<Duration> {
         let most = match (is_urgent, self.count) {
             (true, _) => MOST_FOR_URGENT,
             (false, 0) => MOST_FOR_ONE,
@@ -50,16 +50,17 @@ impl Copies {
         // Copies have lately been wasted, so the first is held back. Otherwise only the second is.
         let is_wary = self.debt > u16::from(self.count) * COST;
         let held_back_ms = (surely_late_ms - late_ms).min(late_ms) * u32::from(!is_wary);
-        // One further address leads to the same site as home does, and the vehicle cannot tell which. So the second does not wait
+        // Two of the further addresses may lead to dark sites, and the vehicle cannot tell which. So the others do not wait
         // for the first's answer, unless the likely cause is the radio.
-        let ms = match (self.count, self.lossy_for) {
-            (0, _) if is_wary && !is_urgent => surely_late_ms,
+        let is_lossy = self.losses > LOSS;
+        let ms = match (self.count, is_lossy) {
+            (0, _) if is_wary && !is_urgent && !is_trying_home => surely_late_ms,
             (0, _) => late_ms,
-            _ if !fans_out => late_ms,
+            _ if fan_out == 1 => late_ms,
             _ if is_urgent => 0,
-            (1, 0) => held_back_ms,
-            (_, 0) => late_ms - held_back_ms,
-            (1, _) => late_ms,
+            (1, false) => held_back_ms,
+            (_, false) if fan_out == 2 => late_ms - held_back_ms,
+            (1, true) => late_ms,
             _ => 0,
         };
         Some(Duration::from_millis(ms.into()))
@@ -105,12 +106,12 @@ impl Copies {
         self.samples_ms.copy_within(..SAMPLES - 1, 1);
         self.samples_ms[0] = took.as_millis().clamp(1, u16::MAX.into()) as u16;
         self.debt = self.debt.saturating_sub(1);
-        self.lossy_for = self.lossy_for.saturating_sub(1);
+        self.losses = self.losses.saturating_sub(1);
     }
 
     /// A copy has done the work of a retry, which would have been sent anyway.
     pub fn refund(&mut self, home_is_dead: bool) {
-        self.lossy_for = LOSSY_FOR * u8::from(!home_is_dead);
+        self.losses = self.losses.saturating_add(LOSS) * u8::from(!home_is_dead);
         self.debt = self.debt.saturating_sub(COST);
     }
 

@@ -147,6 +147,7 @@ impl Flight {
         }
         // Until a packet gets through, a second would only add to whatever stopped the first.
         let probing = self.silence != Backoff::NONE
+            || self.copies.count > 0
             || self.refusals != Backoff::NONE
             || self.gaps > 1
             || self.is_sparing()
@@ -420,6 +421,7 @@ impl Flight {
         } else if bytes_before > 0 {
             self.timer = Duration::ZERO;
         }
+        self.follow_the_winner();
         if self.packets.is_empty() {
             self.packets = List::new();
         }

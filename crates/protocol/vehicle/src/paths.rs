@@ -160,6 +160,8 @@ impl Steering {
             Ports::Fixed | Ports::OneAtATime => 0,
             // Never the one that last worked, where a slow link's answers may be heading.
             Ports::Several if renews => 1,
+            // The first goes by the very path that worked. From another port, that address too might lead to the dead server.
+            Ports::Several if self.is_trying_home && earlier == 0 => 0,
             Ports::Several => 1 + earlier / count,
         };
         let socket = self.socket.wrapping_add(step) % Ports::SOCKETS as u8;
@@ -206,9 +208,14 @@ impl Steering {
         self.is_trying_home
     }
 
-    /// Whether there are other paths, and none is known to be the right one.
-    pub fn fans_out(&self) -> bool {
-        (self.paths.addresses > 2 || self.paths.ports == Ports::Several) && !self.is_trying_home
+    /// How many copies are worth sending together, since no one path is known to be the right one.
+    pub fn fan_out(&self) -> u8 {
+        match (self.paths.addresses, self.paths.ports) {
+            _ if self.is_trying_home => 1,
+            (4.., _) => 3,
+            (3, _) | (_, Ports::Several) => 2,
+            _ => 1,
+        }
     }
 
     /// A datagram that took `path` has been answered.

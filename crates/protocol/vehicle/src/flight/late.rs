@@ -32,7 +32,13 @@ impl Flight {
             && !self.is_filling
             && !self.mtu.is_testing()
             && self.mtu.too_long().is_none();
-        let wait = || (self.copies).wait(oldest.is_urgent, self.steering.fans_out());
+        let wait = || {
+            (self.copies).wait(
+                oldest.is_urgent,
+                self.steering.fan_out(),
+                self.steering.is_trying_home(),
+            )
+        };
         Some(oldest.sent_at + may_copy.then(wait)??)
     }
 
@@ -66,6 +72,15 @@ impl Flight {
             });
         }
         was_lost && is_news
+    }
+
+    /// Call it when reports have been saved. Later ones that rode on other copies than the one that won may have gone nowhere.
+    pub(super) fn follow_the_winner(&mut self) {
+        let is_astray = |it: &Packet| !it.is_first_try && it.path != self.steering.last_to_work();
+        let copies_won = self.overtaken.as_ref().is_some_and(|it| it.was_refunded);
+        if copies_won && self.in_flight().next().is_some_and(is_astray) {
+            self.go_back();
+        }
     }
 
     /// Call it for an ack that answers no packet in flight. If it answers the overtaken one, that one's path was sound.

@@ -22,15 +22,15 @@ fn paths_taken(world: &World) -> Vec<Path> {
 }
 
 #[test]
-fn the_first_copies_get_round_any_dark_site_and_the_next_round_any_two() {
+fn the_first_copies_get_round_any_dark_site_or_any_two() {
     type IsDead = fn(Path) -> bool;
     let dark: [(IsDead, u64); 6] = [
         (|it| [0, 1].contains(&it.address), 300),
         (|it| [0, 2].contains(&it.address), 300),
         (|it| [0, 3].contains(&it.address), 300),
-        (|it| it.address != 1, 360),
-        (|it| it.address != 2, 360),
-        (|it| it.address != 3, 360),
+        (|it| it.address != 1, 300),
+        (|it| it.address != 2, 300),
+        (|it| it.address != 3, 300),
     ];
     for (seed, (is_dead, most_ms)) in (0..10).flat_map(|seed| dark.map(|it| (seed, it))) {
         for ports in [Ports::Fixed, Ports::OneAtATime, Ports::Several] {
@@ -43,6 +43,21 @@ fn the_first_copies_get_round_any_dark_site_and_the_next_round_any_two() {
             let wasted = world.sent.len() - 40;
             assert!(wasted <= 3 + 4, "{wasted}: one for each try of home");
         }
+    }
+}
+
+#[test]
+fn a_report_that_falls_due_among_copies_goes_by_the_path_that_answers() {
+    for (seed, after_ms) in (0..6).flat_map(|seed| [150, 200, 250].map(|it| (seed, it))) {
+        let mut world = settled(seed, FOUR_ADDRESSES);
+        world.link.is_dead = Some(|it| it.address != 2);
+        world.push(100);
+        world.run_for(ms(after_ms));
+        world.push(100);
+        world.run_for(secs(3));
+
+        world.assert_all_saved_once();
+        assert!(world.longest_wait() <= ms(300), "{:?}", world.waits);
     }
 }
 
