@@ -17,6 +17,8 @@ use crate::message::Body;
 const MAX_APPEND_BYTES: usize = 1 << 20;
 /// Likewise for one that only finds out where a follower's log ends, and may be sent several times.
 pub(super) const PROBE_BYTES: usize = 8 << 10;
+/// A round trip's entries of a busy shard. More shows a backlog or a slow link, where bytes cost more than a round trip does.
+const FIRST_APPEND_BYTES: usize = 512 << 10;
 /// An append for every batch, for as long as a vehicle would wait for slow syncs.
 pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 /// For each follower. It allows over 200 MB/s across a 70 ms round trip.
@@ -41,6 +43,25 @@ impl RaftNode {
         if changes_membership {
             self.0.pending_conf_index = self.0.raft_log.last_index();
         }
+    }
+
+    /// A leader that dies leaves some followers an entry or two short. They would refuse a new leader's first append, which
+    /// costs every report a round trip. So that append begins with the entries that are not known to be committed.
+    pub(super) fn begin_with_recent_entries(&mut self) {
+        let first = self.commit() + 1;
+        if first > self.log().last() || self.log().bytes_after(first - 1) > FIRST_APPEND_BYTES {
+            return;
+        }
+        let is_append = |it: &mut raft::eraftpb::Message| it.msg_type == MessageType::MsgAppend;
+        let followers = Vec::from_iter(self.0.msgs.extract_if(.., is_append).map(|it| it.to));
+        self.0.max_msg_size = MAX_APPEND_BYTES as u64;
+        for follower in followers {
+            let progress = self.progress(server_id(follower));
+            progress.next_idx = first;
+            progress.resume();
+            self.0.send_append(follower);
+        }
+        self.0.max_msg_size = PROBE_BYTES as u64;
     }
 
     /// Whether the log may hold a change of membership that has yet to be applied.

@@ -8,12 +8,12 @@
 //! |---|---|---|
 //! | `election_elapsed` | We run every timer, and never call `tick` | Only the check on a vote request reads it, and a leader's message resets it |
 //! | `term`, `vote` | To start from our own hard state, with the vote spent | A vote for any other id refuses every candidate of that term |
-//! | `msgs` | To send each message as it is made | Nothing reads a message back |
+//! | `msgs` | To send each message as it is made, and to replace a new leader's first appends | Nothing reads a message back |
 //! | `max_msg_size` | To fit an append to its follower's credit | It is read afresh for each append |
 //! | `pending_conf_index` | We append membership changes ourselves | With `applied`, it alone decides `has_pending_conf` |
 //! | `raft_log.unstable` | New entries move to our log at once | The store may hold entries that are not yet `persisted` |
 //! | `raft_log.persisted`, `committed`, `applied` | Our disk and our state machine report to us | `applied` may pass `persisted` |
-//! | `Progress` | To forget a follower that restarted, and to resend what was lost | A leader commits only by `matched`, and sends only from `next_idx` |
+//! | `Progress` | To forget a follower that restarted, to resend what was lost, and to begin a term further back | A leader commits only by `matched`, and sends only from `next_idx` |
 //!
 //! None of this is covered by the crate's version number, so `Cargo.toml` pins the exact release. Before
 //! changing that, check each row against the new source, and run this crate's simulation.
@@ -100,7 +100,11 @@ impl RaftNode {
         // To `raft`, term 0 marks a local order, which is obeyed in any term.
         if let Some(mut message) = body.to_raft().filter(|_| term > 0) {
             (message.from, message.term, message.entries) = (raft_id(from), term, entries.into());
+            let was_candidate = self.role() == Role::Candidate;
             self.0.step(message).expect("raft refuses only proposals");
+            if was_candidate && self.role() == Role::Leader {
+                self.begin_with_recent_entries();
+            }
         }
     }
 

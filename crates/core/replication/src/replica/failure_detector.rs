@@ -27,6 +27,8 @@ const DEFER_TICKS: usize = 3;
 pub(super) struct FailureDetector {
     /// Counts down after a near miss. Each [`SLACK_FADES_EVERY_TICKS`] of it adds a tick to the timeout and to loyalty.
     slack: usize,
+    /// The same, without our own stalls.
+    leaders_slack: usize,
     /// A pre-vote that came while we were loyal, and the ticks that it has left. Its candidate may just
     /// have noticed a moment before we did, and would otherwise wait a whole timeout to ask again.
     deferred: Option<(ServerId, Header, usize)>,
@@ -35,14 +37,16 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
-    /// `gap` is the time since the last message from the same process.
-    pub fn hear(&mut self, body: Body, gap: Duration) {
+    /// `gap` is the time since the last message from the same process. If we took hardly any of our `own_ticks` in it, the stall was ours.
+    pub fn hear(&mut self, body: Body, gap: Duration, own_ticks: usize) {
         if NEAR_MISS.contains(&gap) && matches!(body, Body::Heartbeat { .. } | Body::Append { .. })
         {
             let ticks = gap.as_millis().div_ceil(TICK.as_millis()) as usize + 2 - SILENT_TICKS;
-            self.slack = self
-                .slack
-                .max(ticks.min(MAX_SLACK_TICKS) * SLACK_FADES_EVERY_TICKS);
+            let slack = ticks.min(MAX_SLACK_TICKS) * SLACK_FADES_EVERY_TICKS;
+            self.slack = self.slack.max(slack);
+            if own_ticks > 1 {
+                self.leaders_slack = self.leaders_slack.max(slack);
+            }
         }
     }
 
@@ -52,6 +56,7 @@ impl FailureDetector {
 
     pub fn tick(&mut self) {
         self.slack = self.slack.saturating_sub(1);
+        self.leaders_slack = self.leaders_slack.saturating_sub(1);
         self.deferred = self
             .deferred
             .and_then(|(from, request, ticks)| Some((from, request, ticks.checked_sub(1)?)));
@@ -71,6 +76,11 @@ impl Replica {
     pub fn leader(&self) -> Option<ServerId> {
         let is_recent = self.raft.election_timer() < self.detector.timeout_ticks();
         self.raft.leader().filter(|_| is_recent)
+    }
+
+    /// The leader of this term, however long it has been silent.
+    pub fn last_leader(&self) -> Option<ServerId> {
+        self.raft.leader()
     }
 
     /// If `server` is our leader, acts as if it had been silent for a whole timeout. A false alarm costs one
@@ -109,7 +119,7 @@ impl Replica {
 
     /// Whether its leaders have lately missed heartbeats and then gone on. Nothing quicker than a timeout should replace one then.
     pub fn has_seen_stalls(&self) -> bool {
-        self.detector.slack > 0
+        self.detector.leaders_slack > 0
     }
 
     pub(super) fn doubted_leader(&self) -> Option<ServerId> {
@@ -157,7 +167,7 @@ impl Replica {
         is_first.then(|| self.detector.timeout_ticks())
     }
 
-    fn follows_a_leader(&self) -> bool {
+    pub(super) fn follows_a_leader(&self) -> bool {
         self.raft.role() == Role::Follower && self.raft.leader().is_some()
     }
 }

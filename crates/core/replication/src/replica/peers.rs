@@ -79,8 +79,8 @@ impl Replica {
         );
         let was_known = known.is_some();
         if let Some(known) = known.filter(|known| known.incarnation == header.from) {
-            self.detector
-                .hear(header.body, now.saturating_sub(known.heard_at));
+            let gap = now.saturating_sub(known.heard_at);
+            (self.detector).hear(header.body, gap, self.raft.election_timer());
         } else {
             self.forget_voter(from);
             self.forget_follower(from);

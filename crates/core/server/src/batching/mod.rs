@@ -220,6 +220,11 @@ impl BatchTimer {
         self.write_by.take_if(is_due).is_some()
     }
 
+    /// An election has three syncs in a row, and nothing comes to share them.
+    pub fn write_at_once(&mut self, now: Duration) {
+        self.write_by = Some(now);
+    }
+
     fn write_deadline(&mut self, cx: &Context) -> Duration {
         let (rate, offset) = (self.rates.propose, self.writes_gather_until());
         self.leaders.deadline(cx.now, || rate.next(offset, cx))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use directory::{ServerId, SiteId};
 
-use super::{OUTAGE, median::median, peak::Peak};
+use super::{OUTAGE, median::median, peak::Peak, stalls::Stalls};
 use crate::{
     messages::{DiskLag, LatencyProbe, Strain, Symptom},
     overload::congestion::MIN_LAG,
@@ -65,6 +65,7 @@ pub(crate) struct Link {
     /// What the lags since then amount to, if they turn out to be unusual.
     pending: Duration,
     worst: Peak,
+    stalls: Stalls,
     draining: Option<Draining>,
     plateau: Plateau,
     round_trips: Evidence,
@@ -103,11 +104,12 @@ impl Plateau {
     }
 }
 
-/// The medians that a link is compared with.
+/// What a link is compared with.
 #[derive(Clone, Copy)]
 pub(crate) struct Usual {
     lag: Duration,
     worst_lag: Duration,
+    stalls: Stalls,
 }
 
 impl Usual {
@@ -116,10 +118,11 @@ impl Usual {
     /// Round trips within the judge's own site, `home`, are left out. They do not cross its uplink, so if
     /// that were slow they would make every other site stand out.
     pub fn among<'a>(
-        links: impl Iterator<Item = &'a Link>,
+        links: impl Iterator<Item = &'a Link> + Clone,
         home: Option<SiteId>,
         now: Duration,
     ) -> Option<Self> {
+        let all_far = links.clone().filter(|link| Some(link.site) != home);
         let fresh = Vec::from_iter(links.filter(|link| now < link.timed_at + FRESH_FOR));
         let far = || fresh.iter().filter(|link| Some(link.site) != home);
         // With nothing to go by, no lag is unusual.
@@ -128,6 +131,7 @@ impl Usual {
         (fresh.len() >= 2).then(|| Self {
             lag: usual(|link| link.lag().max(link.last_lag)),
             worst_lag: usual(|link| link.worst.get()),
+            stalls: Stalls::pooled(all_far.map(|link| link.stalls)),
         })
     }
 }
@@ -153,12 +157,17 @@ impl Link {
             prompt_transit: None,
             lags,
             worst: Peak::over(WORST_LAG_SPAN),
+            stalls: Stalls::default(),
             draining: None,
             plateau: Plateau::default(),
             pending,
             round_trips,
             disk,
         }
+    }
+
+    pub(super) fn on_frame(&mut self) {
+        self.stalls.on_frame();
     }
 
     pub fn is_owed_a_probe(&self, now: Duration) -> bool {
@@ -233,6 +242,9 @@ impl Link {
         let later_us = transit - *self.prompt_transit.get_or_insert(transit);
         self.last_lag_in = lag.min(Duration::from_micros(later_us.try_into().unwrap_or(0)));
         self.follow_queue(lag, ms(probe.queue_ms.into()), now);
+        if lag > MIN_LAG && self.last_lag <= MIN_LAG && lag < OUTAGE {
+            self.stalls.on_onset(lag);
+        }
         (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
         if self.draining.is_some() {
             return;
@@ -295,7 +307,12 @@ impl Link {
     ) {
         // To take work from a server that is late because it is flat out would only move the overload on.
         let is_busy = self.heard.is_some_and(|(probe, _)| probe.is_busy);
-        let lags = usual.is_some_and(|usual| self.lags[0] > MIN_LAG + 2 * usual.lag) && !is_busy;
+        self.stalls.fade(elapsed);
+        self.stalls.on_evidence(self.pending);
+        let stands_out = |usual: Usual| {
+            self.lags[0] > MIN_LAG + 2 * usual.lag && self.stalls.stands_out_from(usual.stalls)
+        };
+        let lags = usual.is_some_and(stands_out) && !is_busy;
         // Where every machine stalls now and then, one stall singles nobody out.
         let is_common = usual.is_some_and(|usual| self.lags[0] < 2 * usual.worst_lag);
         let evidence = if is_common {
@@ -304,8 +321,9 @@ impl Link {
             self.pending
         };
         self.round_trips.update(lags.then_some(evidence), elapsed);
+        // After a pause of ours, one reading does not speak for all of that time.
         self.disk.update(
-            is_disk_slow.then_some(elapsed / DISK_EVIDENCE_IS_SLOWER_BY),
+            is_disk_slow.then_some(elapsed.min(FRESH_FOR) / DISK_EVIDENCE_IS_SLOWER_BY),
             elapsed,
         );
 

@@ -2,13 +2,14 @@
 //! promises, and for a [neighbour](neighbours) its round trips and its disk. Failover, routes, slowness and the search for leaders all read it.
 //!
 //! A peer is *missed* once a frame that it promised is late by a margin. The margin follows how late that peer has
-//! been, and how late our own loop has: a server that was paused cannot tell who else was, and its host is like theirs.
+//! been. For a moment it also follows any other's, and our own loop's: a server that was paused cannot tell who else was.
 //! Lateness is forgotten within seconds, unless it cost a needless election. No promise to users rests on any of this.
 
 mod link;
 mod median;
 mod neighbours;
 mod peak;
+mod stalls;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,6 +26,8 @@ const LEAST_MARGIN: Duration = Duration::from_millis(30);
 /// The worst of a few seconds' frames must not be exceeded by this factor in an hour's.
 const TIMES_LATENESS: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(3);
+/// Others' stalls and ours say less of a leader than its own do. And where one voter is slow, an election waits for all the others.
+const RECENT_HALF_LIFE: Duration = Duration::from_secs(1);
 /// What is assumed of a peer that has kept no promise for [`STRANGER_AFTER`]. It makes the margin about three ticks.
 const UNKNOWN_LATENESS: Duration = Duration::from_millis(80);
 const STRANGER_AFTER: Duration = Duration::from_secs(5);
@@ -46,7 +49,10 @@ pub(crate) struct Peers {
     /// When each peer that has promised a frame should send it, by our clock.
     promised: BTreeMap<ServerId, Duration>,
     turn_due: Option<Duration>,
-    own_lateness: Duration,
+    /// Of our own loop, or in part of any peer.
+    recent_lateness: Duration,
+    /// All the time for which our own loop has stood still.
+    stood_still: Duration,
     /// The second longest of the remembered stalls. If two servers stall, any may.
     common_stall: Duration,
     ticked_at: Duration,
@@ -61,6 +67,8 @@ struct Peer {
     is_closed: bool,
     lateness: Duration,
     promised_at: Option<Duration>,
+    /// For how long our own loop had stood still by then.
+    stood_still: Duration,
     /// When the frame was due for which it is being missed.
     missed_since: Option<Duration>,
     /// When it last came back from being missed, and how late.
@@ -95,6 +103,10 @@ impl Peers {
         if is_afar && !self.silence_from_afar().is_zero() {
             self.heard_from_afar = (Some(from), self.listened);
         }
+        self.on_running(now);
+        if let Some(link) = self.links.get_mut(&from) {
+            link.on_frame();
+        }
         let peer = self.all.entry(from).or_default();
         (peer.heard_at, peer.is_closed) = (Some(now), false);
         let was_missed = peer.missed_since.is_some();
@@ -105,7 +117,11 @@ impl Peers {
         else {
             return;
         };
-        peer.lateness = peer.lateness.max(late);
+        let ours = self.stood_still - peer.stood_still;
+        let its_own = late.saturating_sub(ours);
+        peer.lateness = peer.lateness.max(its_own);
+        // What stalled this link may be about to stall three of one leader's.
+        self.recent_lateness = self.recent_lateness.max(its_own / 2);
         if was_missed {
             peer.came_back = Some((now, late));
             self.needless_elections += peer.note_any_stall(now);
@@ -119,6 +135,7 @@ impl Peers {
         if (peer.promised_at.replace(now)).is_none_or(|at| now > at + STRANGER_AFTER) {
             peer.lateness = peer.lateness.max(UNKNOWN_LATENESS);
         }
+        peer.stood_still = self.stood_still;
         self.promised.insert(from, now + within);
     }
 
@@ -174,6 +191,11 @@ impl Peers {
         self.all.get(&id).is_some_and(|it| it.is_closed)
     }
 
+    /// Whether it has closed its connection, or is being missed.
+    pub fn seems_gone(&self, id: ServerId) -> bool {
+        (self.all.get(&id)).is_some_and(|it| it.is_closed || it.missed_since.is_some())
+    }
+
     /// Call it once a turn, when input has been read. `waited` is how long any may still have gone unread, and
     /// `allowance` how late the whole group's frames are. Each peer is given once for each silence.
     pub fn take_missed(
@@ -182,17 +204,31 @@ impl Peers {
         allowance: Duration,
         now: Duration,
     ) -> Vec<ServerId> {
-        let late = waited.max(now.saturating_sub(self.turn_due.unwrap_or(now)));
-        self.own_lateness = self.own_lateness.max(late.min(OUTAGE / TIMES_LATENESS));
-        if late >= OUTAGE {
-            self.promised.clear();
-        }
+        self.on_running(now);
+        self.note_own_lateness(waited);
         let is_missed = |id: &ServerId| now >= self.missed_at(*id) + allowance;
         let missed = Vec::from_iter(self.promised.keys().copied().filter(is_missed));
         for id in &missed {
             self.all.entry(*id).or_default().missed_since = self.promised.remove(id);
         }
         missed
+    }
+
+    /// Finds for how long our own loop has stood still since a turn was due, or since the last call.
+    fn on_running(&mut self, now: Duration) {
+        let due = self.turn_due.get_or_insert(now);
+        let late = now.saturating_sub(std::mem::replace(due, now.max(*due)));
+        self.note_own_lateness(late);
+        if late > LEAST_MARGIN {
+            self.stood_still += late;
+        }
+    }
+
+    fn note_own_lateness(&mut self, late: Duration) {
+        self.recent_lateness = self.recent_lateness.max(late.min(OUTAGE / TIMES_LATENESS));
+        if late >= OUTAGE {
+            self.promised.clear();
+        }
     }
 
     /// Takes when the next turn is due for other reasons, and returns when it is due with these too.
@@ -206,7 +242,7 @@ impl Peers {
 
     fn missed_at(&self, id: ServerId) -> Duration {
         let peer = &self.all[&id];
-        let lateness = TIMES_LATENESS * peer.lateness.max(self.own_lateness);
+        let lateness = TIMES_LATENESS * peer.lateness.max(self.recent_lateness);
         let stall = TIMES_STALL * peer.stall().max(self.common_stall);
         self.promised[&id] + LEAST_MARGIN + lateness.max(stall)
     }
@@ -215,12 +251,12 @@ impl Peers {
         self.listened += replication::TICK * u32::from(!is_overloaded);
         // A pause shows nothing to have become better.
         let passed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * replication::TICK);
-        let left = 1.0 - std::f32::consts::LN_2 * passed.div_duration_f32(HALF_LIFE);
-        self.own_lateness = self.own_lateness.mul_f32(left);
+        let left = |half_life| 1.0 - std::f32::consts::LN_2 * passed.div_duration_f32(half_life);
+        self.recent_lateness = self.recent_lateness.mul_f32(left(RECENT_HALF_LIFE));
         let mut longest = [Duration::ZERO; 2];
         for (id, peer) in &mut self.all {
             if self.promised.contains_key(id) {
-                peer.lateness = peer.lateness.mul_f32(left);
+                peer.lateness = peer.lateness.mul_f32(left(HALF_LIFE));
             }
             peer.stall.take_if(|(_, until)| now >= *until);
             longest = [

@@ -84,6 +84,16 @@ impl Peers {
             .is_some_and(|link| link.symptom().is_some() || link.says_it_is_slow())
     }
 
+    /// What `neighbour` has lately said that its syncs take.
+    pub fn sync_lag(&self, neighbour: ServerId, now: Duration) -> Option<Duration> {
+        let lag = self.links.get(&neighbour)?.disk_lag(now)?;
+        Some(Duration::from_millis(lag.sync_ms.into()))
+    }
+
+    pub fn says_it_is_slow(&self, neighbour: ServerId) -> bool {
+        (self.links.get(&neighbour)).is_some_and(Link::says_it_is_slow)
+    }
+
     /// Whether `neighbour` could take on a lead, as far as this server can tell.
     pub fn has_room(&self, neighbour: ServerId) -> bool {
         !self.seems_slow(neighbour)

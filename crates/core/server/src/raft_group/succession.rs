@@ -15,6 +15,20 @@ const TURN: Duration = Duration::from_millis(25);
 /// A new leader's loop may stand still while it builds its index, and that must not cost it the logs that it has already.
 const TAKING_OFFICE: Duration = Duration::from_millis(300);
 
+/// A candidate must sync its term, so one whose disk is this late would hold an election up.
+const PROMPT_SYNC: Duration = Duration::from_millis(60);
+/// And one whose disk is this late leaves the others time for a whole election, even if its log is the longest.
+const STALLED_SYNC: Duration = Duration::from_millis(200);
+const RELUCTANCE: Duration = Duration::from_millis(400);
+
+/// How well this server would lead.
+#[derive(Clone, Copy)]
+pub(crate) struct Fitness {
+    pub sync_lag: Duration,
+    /// It is neither slow nor stopping.
+    pub is_well: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Succession {
     stands_at: Option<Duration>,
@@ -29,21 +43,44 @@ pub(super) struct Succession {
 }
 
 impl RaftGroup {
-    /// `peer` has fallen silent, or closed its connection. `is_fit` is whether this server would lead well.
-    pub fn on_missed(&mut self, peer: ServerId, is_fit: bool, cx: &Context) {
+    /// `peer` has fallen silent, or closed its connection.
+    pub fn on_missed(&mut self, peer: ServerId, own: Fitness, cx: &Context) {
         self.replica.doubt_follower(peer);
+        if self.replica.last_leader() != Some(peer) {
+            return;
+        }
+        let is_reluctant = self.note_any_stalled_disk(own.sync_lag, cx);
         if !self.replica.doubt_leader(peer) {
             return;
         }
-        let target = cx.layout().placement(self.log).map(|it| it.target);
-        let others = target.into_iter().flatten();
-        let others = others.filter(|it| *it != peer && !cx.peers.is_closed(*it));
-        let mut place = others.take_while(|it| *it != cx.me).count();
-        if !is_fit || self.is_left_behind(cx.me) {
-            place += directory::REPLICAS - 1;
-        }
-        self.succession.stands_at = Some(cx.now + TURN * place as u32);
+        let is_fit = own.is_well && own.sync_lag < PROMPT_SYNC && !self.is_left_behind(cx.me);
+        let seems_fit =
+            |id| !cx.peers.says_it_is_slow(id) && cx.peers.sync_lag(id, cx.now) < Some(PROMPT_SYNC);
+        let ahead = self.voters_in_order(cx).take_while(|it| *it != cx.me);
+        let ahead = ahead
+            .filter(|&it| it != peer && !cx.peers.seems_gone(it) && (seems_fit(it) || !is_fit));
+        let place = ahead.count() + (directory::REPLICAS - 1) * usize::from(!is_fit);
+        let wait = TURN * place as u32 + RELUCTANCE * u32::from(is_reluctant);
+        self.succession.stands_at = Some(cx.now + wait);
         self.succession.missed_at = Some(cx.now);
+    }
+
+    fn voters_in_order(&self, cx: &Context) -> impl Iterator<Item = ServerId> + use<> {
+        let target = cx.layout().placement(self.log).map(|it| it.target);
+        target.into_iter().flatten()
+    }
+
+    /// Tells the replica whether our disk has stalled while three other voters could elect one of themselves sooner, and returns that.
+    pub(super) fn note_any_stalled_disk(&mut self, own: Duration, cx: &Context) -> bool {
+        let is_far_quicker = |id: &ServerId| {
+            Some(*id) != self.replica.last_leader()
+                && !cx.peers.seems_gone(*id)
+                && (cx.peers.sync_lag(*id, cx.now)).is_some_and(|it| 3 * it < own)
+        };
+        let has_stalled = own > STALLED_SYNC
+            && self.voters_in_order(cx).filter(is_far_quicker).count() > directory::SPARE_REPLICAS;
+        self.replica.note_stalled_disk(has_stalled);
+        has_stalled
     }
 
     /// Whether it has just been elected, and has yet to commit an entry or to have its lease.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use directory::ServerId;
 
 use super::Server;
-use crate::{Health, raft_group::RaftGroup};
-
-/// A candidate must sync its term, so one whose disk is this late would hold an election up.
-const PROMPT_SYNC: Duration = Duration::from_millis(60);
+use crate::{
+    Health,
+    raft_group::{Fitness, RaftGroup},
+};
 
 impl Server {
     /// Call it once a turn, before replicas send what they have.
@@ -30,28 +30,29 @@ impl Server {
         if self.cx.congestion.is_severe() || self.load.shedder.is_behind() {
             return;
         }
-        let is_fit = self.is_fit_to_lead();
+        let fitness = self.fitness();
         for raft_group in self.raft_groups.values_mut() {
             // One that says that it is busy, or is already suspected, is left to `slow`.
             let has_no_excuse = |leader| self.cx.peers.has_room(leader);
             if let Some(leader) = raft_group.replica.leader_that_has_stalled(has_no_excuse) {
-                raft_group.on_missed(leader, is_fit, &self.cx);
+                raft_group.on_missed(leader, fitness, &self.cx);
             }
         }
         self.plan_candidacies();
     }
 
-    fn is_fit_to_lead(&self) -> bool {
-        self.slow.checks.disk.sync_lag(self.cx.now) < PROMPT_SYNC
-            && self.slowness().is_none()
-            && self.health() != Health::Stopping
+    fn fitness(&self) -> Fitness {
+        Fitness {
+            sync_lag: self.slow.checks.disk.sync_lag(self.cx.now),
+            is_well: self.slowness().is_none() && self.health() != Health::Stopping,
+        }
     }
 
     /// For those replicas that `heed` it.
     pub(super) fn on_missed(&mut self, peer: ServerId, heed: impl Fn(&RaftGroup) -> bool) {
-        let is_fit = self.is_fit_to_lead();
+        let fitness = self.fitness();
         for raft_group in self.raft_groups.replicating(heed) {
-            raft_group.on_missed(peer, is_fit, &self.cx);
+            raft_group.on_missed(peer, fitness, &self.cx);
         }
         self.plan_candidacies();
     }
