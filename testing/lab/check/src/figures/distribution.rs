@@ -1,9 +1,11 @@
 //! Percentiles of more values than can be kept.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use hdrhistogram::Histogram;
 use serde::Serialize;
+
+const STEP: f64 = 1.05;
 
 /// Whole numbers, each kept to `DIGITS` significant digits. A percentile is rounded up, never down.
 pub(super) struct Distribution<const DIGITS: u8 = 3> {
@@ -62,6 +64,17 @@ impl<const DIGITS: u8> Distribution<DIGITS> {
 
     pub(super) fn median(&self) -> Option<u64> {
         self.quantile(0.5)
+    }
+
+    /// How many times lie in each step of 5%, by its upper bound in milliseconds. Empty steps are left out.
+    pub(super) fn steps(&self) -> Vec<(u32, u64)> {
+        let mut steps = BTreeMap::<u32, u64>::new();
+        for it in self.histogram.iter_recorded() {
+            let ms = (it.value_iterated_to() as f64 / 1e3).max(1.0);
+            let bound = STEP.powf(ms.log(STEP).ceil()).ceil() as u32;
+            *steps.entry(bound).or_default() += it.count_at_value();
+        }
+        steps.into_iter().collect()
     }
 
     pub(super) fn summary(&self) -> Summary {

@@ -32,6 +32,8 @@ pub struct Second {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
+    /// The same waits, as bounds and counts. Unlike percentiles, these add up over the slices of a fleet.
+    pub steps_ms: Vec<(u32, u64)>,
     /// Reports that fell due, and that were acknowledged, in this second.
     pub due: u64,
     pub acks: u64,
@@ -223,6 +225,7 @@ impl Waits {
                 p99_ms,
                 p999_ms,
                 max_ms,
+                steps_ms: tally.waits.steps(),
                 due,
                 acks,
                 queued,
