@@ -6,3 +6,49 @@ One machine can drive neither a million reports a second nor hosts that take cor
 
 1. Do quick elections and vehicles' other paths stay stable on such hosts, and what does a failure then cost, with routes that take 10 s?
 2. At what rate do ten servers of four cores give way, with 16.7 million vehicles and 50,000 queries a second, and what are their cores doing then?
+
+**At 93bdb1ac they do not carry it.** With queries and a busy site they save about 400,000 reports a second of the million. A failure costs seconds, and not the half second that it does on one quiet machine.
+
+## The method
+
+`testing/on-machines` ran `workloads/full-third-rising.toml`, with a release build of 93bdb1ac's servers, new firmware and routes of 10 s. Each run was made once.
+
+- Each server had a rented virtual machine of eight cores, was held to four from time 0, and sent each ack by itself. 16 drivers had eight cores each, and used trunks. Sites were 10 to 30 ms apart.
+- **The hosts were slow and shared.** They took 5 to 17% of the typical server's cores, and 30 to 65% of the worst one's. The network ran in software.
+- Servers fell silent by SIGSTOP, so their kernels still answered TCP.
+- The second run had no queries and even sites, on the same machines. Four of its drivers were not ready in time, so it had three quarters of the rate.
+
+A wait is the whole fleet's p99, in the typical second and then in the worst.
+
+| Phase | First run: offered; saved | Wait | Queries that failed | Second run: offered; saved | Wait |
+|---|---|---|---|---|---|
+| Calm, 10 to 28 s | 375,000; 389,000 | 22 s; 27 s | 41% | 282,000; 281,000 | 237 ms; 491 ms |
+| A server is silent | 375,000; 380,000 | 7 s; 14 s | 56% | The same | 261 ms; 1.2 s |
+| Two sites of five are | 375,000; 338,000 | Over 100 s | 88% | The same | 1.3 s; 5.6 s |
+| Two thirds of the rate | 692,000; 411,000 | Over 100 s | 99% | 520,000; 492,000 | 48 s; 56 s |
+| The whole rate | 1,000,000; 361,000 | Over 70 s | 99% | 751,000; 601,000 | 33 s; 40 s |
+| A third again | 375,000; 417,000 | Over 30 s | 97% | 282,000; 417,000 | Normal after 25 s |
+
+No report was saved twice, and every answer was in order and held what was sent. Slices were judged alone, so most raised [the usual false alarm about nonces](nonces-in-one-slice.md). No disk was read.
+The first run ended with 8.4 million reports unacknowledged, and five of its final audits were refused for want of connections.
+
+## What the cores were doing
+
+| µs a saved report | First run, calm | Second run, at 520,000 |
+|---|---|---|
+| The loop | 15.2 | 12.7 |
+| Flushes and checkpoints | 8.4 | 8.4 |
+| Sending replies, refusals among them | 4.7 | 6.8 |
+| Reading datagrams | 2.8 | 3.8 |
+| The log | 1.4 | 1.1 |
+| Queries: HTTP; disk | 6.0; 2.6 | |
+| **Readers' TLS handshakes** | **5.8** | |
+
+1. **The loop is the ceiling.** It ran or waited for a core for 70 to 100% of the time, with a quarter to a third of the cores idle. Copying memory was its largest item, at a seventh, and then numbering and indexing.
+2. **Late answers made readers dial,** which took an eighth of all CPU at the loop's own priority, and made 608,000 queries fail for want of descriptors.
+   So a client's read now waits for a connection, and more are dialled quickly only while answers are prompt (`api/src/connections.rs`).
+3. **Queries did not give way.** 33,000 a second were taken while 112,000 packets of reports were refused.
+4. **A refusal costs as much to send as an ack,** and an overload made 240,000 to 600,000 a second.
+5. **An overload is not shared.** With 5% more offered than saved, the typical report waited 0.7 s and the slowest 1% waited 50.
+6. **A server that its host slows leaves the routes,** and its one sibling then has twice the load. That happened seven times in the second run.
+7. In flushes and checkpoints the kernel's zeroing of pages was the largest item, at a sixth. Compressing and transposing the snapshot of 1.7 million sessions came to as much.

@@ -21,6 +21,7 @@ use crate::{
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
     Summary, UnsafeRecovery, Vehicle,
     any_server::AnyServer,
+    connections::IDLE_TIMEOUT,
     fallbacks::Silences,
     feed,
     limiter::{Lane, Limiter, lane_of},
@@ -32,8 +33,6 @@ use crate::{
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Shorter than a server's, so that no call races the server's closing of its connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How many milliseconds the caller will wait. The group drops a read that it cannot answer by then.
 pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
@@ -49,6 +48,7 @@ pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
 /// allows. Clones share a budget for that, of about one retry for every ten reads. They also refuse a read
 /// themselves if they already have 1,800 under way at that server or 8,000 in all, and in proportion as it refuses such reads.
+/// Beyond 128 at a server, a read waits for a connection, and more are dialled quickly only while answers are prompt.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,

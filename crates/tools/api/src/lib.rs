@@ -12,6 +12,7 @@ mod any_server;
 mod bodies;
 mod client;
 pub mod commands;
+mod connections;
 mod counters;
 pub mod credentials;
 pub mod endings;

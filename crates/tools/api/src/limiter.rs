@@ -9,11 +9,11 @@ use std::{
 use types::{QueryKind, Refusal, RetryBudget, Throttle};
 use wire::{SessionId, ShardId};
 
-use crate::Error;
+use crate::{
+    Error,
+    connections::{Connections, MAX_READS_TO_A_SERVER},
+};
 
-/// Each has a connection. A server allows an identity 2,048, and it takes a TLS handshake to be told so, which
-/// costs both ends more than most reads do.
-const MAX_READS_TO_A_SERVER: usize = 1800;
 /// Each also takes a descriptor here, and when every server is slow at once they must not take them all.
 const MAX_READS: usize = 8000;
 
@@ -28,7 +28,7 @@ pub struct Limiter {
     started: Instant,
     retries: Mutex<RetryBudget>,
     /// By address. Each read under way holds a clone.
-    under_way: Mutex<HashMap<String, Arc<()>>>,
+    under_way: Mutex<HashMap<String, Arc<Connections>>>,
     /// Likewise, for every address.
     all_under_way: Arc<()>,
     /// A refusal costs both ends nearly as much HTTP as an answer, so most of an excess is refused here.
@@ -68,12 +68,16 @@ impl Limiter {
         let time_left = || timeout.saturating_sub(began.elapsed());
         retries().on_first_try();
         loop {
+            let mut read_on = async |connections: &Connections| {
+                let outcome = connections.run(time_left(), || read(time_left())).await;
+                outcome.unwrap_or(Err(Error::Refused(Refusal::OVERLOADED)))
+            };
             let outcome = match self.take_place(address) {
-                Some(_place) if is_patient => read(time_left()).await,
-                Some(_place)
+                Some((connections, _place)) if is_patient => read_on(&connections).await,
+                Some((connections, _place))
                     if self.throttle(address, lane, |it| it.admits(self.started.elapsed())) =>
                 {
-                    let outcome = read(time_left()).await;
+                    let outcome = read_on(&connections).await;
                     self.throttle(
                         address,
                         lane,
@@ -119,12 +123,12 @@ impl Limiter {
         )
     }
 
-    fn take_place(&self, address: &str) -> Option<[Arc<()>; 2]> {
+    fn take_place(&self, address: &str) -> Option<(Arc<Connections>, Arc<()>)> {
         let mut under_way = self.under_way.lock().expect(POISONED);
         let places = under_way.entry(address.into()).or_default();
         let has_room = Arc::strong_count(places) <= MAX_READS_TO_A_SERVER
             && Arc::strong_count(&self.all_under_way) <= MAX_READS;
-        has_room.then(|| [places.clone(), self.all_under_way.clone()])
+        has_room.then(|| (places.clone(), self.all_under_way.clone()))
     }
 }
 
