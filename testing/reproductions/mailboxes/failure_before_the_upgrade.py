@@ -1,5 +1,6 @@
 """A vehicle says that a command failed: to 0.3.0, to this release before it is finalised, and afterwards. The first two
-must save it as done, and 0.3.0 must be able to take the disks back. Until then a gateway's new calls are refused."""
+must save it as done, and 0.3.0 must be able to take the disks back. Until then a gateway's new calls are refused.
+Afterwards its feed must lead through a shard that 0.3.0 closed."""
 
 import json
 import subprocess as sp
@@ -33,6 +34,8 @@ def refusals():
     return [call(group, 1, "credentials/depot.gateway", *it)[1].get("refusal") for it in calls]
 
 
+group.must("command", "send", "cab", "--payload", "wait")
+group.must("split", int(session[:4], 16))
 fail()
 group.install(BINARY)
 fail()
@@ -44,4 +47,8 @@ group.await_health()
 group.must("upgrade", "--finalise")
 fail()
 states = [json.loads(it)["state"] for it in group.must("command", "status", "van", "--json").splitlines()]
-verdict(states != ["done"] * 3 + ["failed"] or early != ["NotFinalised"] * 3, f"{states}, after {early}")
+fed = group.must("command", "feed", "--credentials", f"{group.dir}/credentials/depot.gateway")
+verdict(
+    states != ["done"] * 3 + ["failed"] or early != ["NotFinalised"] * 3 or session not in fed,
+    f"{states}, after {early}; the gateway's feed is {fed}",
+)

@@ -88,12 +88,12 @@ impl Leader {
         its == Some(Fingerprint::of(session, key))
     }
 
-    /// Records that it has asked for commands. `None` if the log cannot say so yet.
+    /// Records that it has asked for commands. `None` if the log cannot say so yet. A closed shard only leads it onward.
     pub(super) fn note_gateway(&mut self, gateway: &str, view: &LeaderView<'_>) -> Option<()> {
-        (self.ledger.version >= GroupVersion::V4).then_some(())?;
         if matches!(self.stage, Stage::Open { .. })
             && !self.mail.boxes.marks.gateways.contains(gateway)
         {
+            (self.ledger.version >= GroupVersion::V4).then_some(())?;
             self.change_mail(Change::Mark(Marks::of_a_gateway(gateway)), view);
         }
         Some(())
