@@ -65,7 +65,8 @@ Nothing counts on an input, and no format, message or manifest has changed. Inpu
 | One is damaged, or another build made the parts | The merge fails a checksum or a fingerprint, and the merged parts are fetched |
 | The disk has a job waiting, or the shard has three compactions' worth | The flush keeps none |
 | The disk is filling | They are deleted before any repair or compaction would have to wait |
-| A purge | It has no inputs, and fetches as before |
+| A purge of a compacted segment | It has no inputs, and fetches as before |
+| Three disks are lost | Inputs that have the lost parts are not used, so the loss is what it was before |
 
 ## What it gives
 
@@ -80,6 +81,15 @@ One run each of a development build, side by side on an overloaded machine, with
 
 Those leave out TLS, TCP and IP. With them the default sent 544. The runs had 17 and 15 elections, and the rest of the difference between them is in their frames.
 Peak memory was 261 and 256 MiB. The drill's CPU figure ends before most of the compaction, so what the two further merges cost was not measured.
+
+That shard has 4,000 vehicles. The same workload with 100,000, each reporting every 4 s for 100 s, is compacted by the drill's command at its end:
+
+| | Between sites: fetching | By default | Written: fetching | By default | Kept, by both | Peak MiB: fetching | By default |
+|---|---|---|---|---|---|---|---|
+| Random, 113 bytes | 755, with 246 to compact | 506, with none | 1,123 | 1,291 | 205 | 249 | 253 |
+| Tracks, 94 bytes | 42 to compact | None | 399 | 446 | 35 | 411 | 387 |
+
+The tracks' totals between sites were 429 and 222, but those runs had 35 and 9 elections, so they cannot be compared.
 
 ## Wrong guesses
 

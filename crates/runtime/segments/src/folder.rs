@@ -231,6 +231,10 @@ impl Folder {
         }
         sync_folder(&self.path)?;
         for &(id, description) in &added {
+            // Its inputs were of other parts. If some have been given up, no compaction would ever delete them.
+            if !id.piece.is_part() && self.description(id).is_some_and(|it| it != description) {
+                self.inputs.delete(id.segment)?;
+            }
             if self.forget_trouble(id) || self.description(id).is_some() {
                 locked(&self.replacements).insert(id);
             }

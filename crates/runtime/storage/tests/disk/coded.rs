@@ -544,8 +544,8 @@ fn a_piece_that_was_replaced_just_before_a_durable_mark_named_it_comes_back_with
     eventually(|| (disks[3].description(id) == before).then_some(()));
     assert!(disks[3].can_read(FLUSHES));
     let files = fs::read_dir(disks[3].path("shards/0")).unwrap();
-    // Each flush's parity and its two inputs, and no spare.
-    assert_eq!(files.count() as u64, 3 * FLUSHES);
+    // Each flush's parity, and the two inputs of each that was never replaced. There is no spare.
+    assert_eq!(files.count() as u64, FLUSHES + 2 * (FLUSHES - 1));
 }
 
 #[test]
