@@ -3,7 +3,7 @@
 
 STORE is `folder`, `bucket`, a flaw of lib/copying_bucket.py, or the URL of a real bucket that has versioning.
 BROKEN if a purge reads and writes more than half as many bytes as the archive has. Writing it again takes three times
-as many. A folder may read it once besides, and a flawed bucket may take any number.
+as many. A folder may read it once besides, as may a bucket if TAGS_DIFFER is set. A flawed bucket may take any number.
 BROKEN too if any byte of an erased report is left, or if the group, or one restored from its store, lacks another."""
 
 import glob
@@ -51,7 +51,7 @@ def all_in_the_store() -> list[bytes]:
         return [Path(it).read_bytes() for it in glob.glob(f"{url}/*/shard-*/*")]
     where = urllib.parse.urlparse(url)
     endpoint = urllib.parse.parse_qs(where.query)["endpoint"][0]
-    listing = get(endpoint, f"{where.netloc}?versions=").decode()
+    listing = get(endpoint, f"{where.netloc}?prefix={where.path.strip('/')}&versions=").decode()
     need("<IsTruncated>true" not in listing, "the bucket has too many versions")
     found = []
     for version in re.findall("<Version>(.*?)</Version>", listing, re.DOTALL):
@@ -73,7 +73,8 @@ gateway.enroll([f"van-{n}" for n in range(VEHICLES)], "s1")
 save(gateway, EACH, SIZE)
 archived = archive_and_rest(group, url)
 need(archived > VEHICLES * EACH * SIZE, f"only {archived} bytes were archived")
-allowed = archived * (10**6 if IS_FLAWED else 1.5 if STORE == "folder" else 0.5)
+is_read_back = STORE == "folder" or "TAGS_DIFFER" in os.environ
+allowed = archived * (10**6 if IS_FLAWED else 1.5 if is_read_back else 0.5)
 
 faults, erased = [], []
 for purge in range(2):

@@ -18,7 +18,7 @@ class CopyingBucket(VersionedBucket):
     - `cannot-copy`: it answers 501.
     - `overlooks-ranges`: it copies the whole object.
     - `garbles`: it flips one bit in the middle of each long range that it keeps, after it has hashed that.
-    - `random-tags` and `one-tag`: it garbles too, and its tags say nothing of the bytes.
+    - `random-tags` and `tags-by-length`: it garbles too, and its tags say nothing of the bytes.
     """
 
     def __init__(self, flaw: str = "") -> None:
@@ -38,7 +38,7 @@ class CopyingBucket(VersionedBucket):
             part = bytearray(
                 body if self.flaw == "overlooks-ranges" else body[int(span[1]) : int(span[2]) + 1]
             )
-            tags = {"random-tags": os.urandom(16).hex(), "one-tag": "x"}
+            tags = {"random-tags": os.urandom(16).hex(), "tags-by-length": str(len(part))}
             tag = tags.get(self.flaw, hashlib.md5(part).hexdigest())
             if self.flaw in ("garbles", *tags) and len(part) >= MIN_PART_BYTES:
                 part[len(part) // 2] ^= 1

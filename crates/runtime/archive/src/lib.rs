@@ -11,4 +11,6 @@ mod store;
 pub use credentials::credentials_in_environment;
 pub use error::Error;
 pub use location::Location;
-pub use store::{EarlierVersion, Listed, MIN_PART_BYTES, Store, TRANSFER_TIMEOUT, Upload};
+pub use store::{
+    EarlierVersion, Listed, MIN_PART_BYTES, RangeCopies, Store, TRANSFER_TIMEOUT, Upload,
+};

@@ -42,7 +42,11 @@ use self::{
     folder::{Folder, RequiredMarks},
     versions::Versions,
 };
-pub use self::{range_copies::MIN_PART_BYTES, upload::Upload, versions::EarlierVersion};
+pub use self::{
+    range_copies::{MIN_PART_BYTES, RangeCopies},
+    upload::Upload,
+    versions::EarlierVersion,
+};
 use crate::{Error, Location, credentials};
 
 /// For a request that carries no bytes. Somebody is waiting, and will give up after 4 s. A good store takes a tenth of this.

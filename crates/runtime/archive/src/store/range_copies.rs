@@ -13,15 +13,67 @@ use std::{
 use object_store::{path::Path as Key, signer::Method};
 use percent_encoding::utf8_percent_encode;
 use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
+    Store,
     clock::RESERVED,
     folder::{Folder, Opened},
     versions::{Versions, failure},
 };
+use crate::Error;
 
 /// S3 wants every part of an upload but the last to be this long, whether it is sent or copied.
 pub const MIN_PART_BYTES: u64 = 5 << 20;
+
+/// The example in RFC 1321.
+const SAMPLE: &[u8] = b"abc";
+const MD5_OF_SAMPLE: &str = "900150983cd24fb0d6963f7d28e17f72";
+
+/// Whether a store does as [`Upload::copy`](super::Upload::copy) asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RangeCopies {
+    /// It cannot, or it copies other bytes than it is asked to.
+    Not,
+    /// Its tags are not to be relied on. SeaweedFS gives those of the chunks in which the range lies.
+    Unhashed,
+    /// Its tag is a hash of just the bytes that it has copied.
+    Hashed,
+}
+
+impl Store {
+    /// Finds out by trying, with harmless bytes, in two objects that it then deletes. S3 may refuse a range of an object that
+    /// is no longer than `min_bytes`.
+    pub fn try_range_copies(
+        &self,
+        [from, to]: &[String; 2],
+        min_bytes: u64,
+    ) -> Result<RangeCopies, Error> {
+        if !self.is_a_bucket()? {
+            return Ok(RangeCopies::Unhashed);
+        }
+        let copy = || {
+            self.put(from, &[b".", SAMPLE, &vec![0; min_bytes as usize]].concat())?;
+            let mut upload = self.upload(to).with_copies();
+            let tag = upload.copy(from, 1..1 + SAMPLE.len() as u64)?;
+            upload.finish()?;
+            let is_a_hash =
+                |it: String| it.trim_matches('"') == MD5_OF_SAMPLE || it == tag_in_memory(SAMPLE);
+            Ok(match self.read_whole(to)? == SAMPLE {
+                true if tag.is_some_and(is_a_hash) => RangeCopies::Hashed,
+                true => RangeCopies::Unhashed,
+                false => RangeCopies::Not,
+            })
+        };
+        let found = copy();
+        [from, to].into_iter().for_each(|it| drop(self.delete(it)));
+        found
+    }
+}
+
+pub(super) fn tag_in_memory(bytes: &[u8]) -> String {
+    format!("{:032x}", xxh3_128(bytes))
+}
 
 /// A failure may come as a success that lacks this.
 #[derive(Deserialize)]

@@ -9,9 +9,11 @@ use std::{
 
 use futures_util::FutureExt;
 use object_store::{MultipartUpload, ObjectStoreExt, multipart::PartId, path::Path as Key};
-use xxhash_rust::xxh3::xxh3_128;
 
-use super::{COPY_TIMEOUT, MIN_PART_BYTES, Store, TRANSFER_TIMEOUT, range_copies::Staged};
+use super::{
+    COPY_TIMEOUT, MIN_PART_BYTES, Store, TRANSFER_TIMEOUT,
+    range_copies::{Staged, tag_in_memory},
+};
 use crate::Error;
 
 /// S3 wants at least 5 MiB, and some stores want every part but the last to be the same size.
@@ -108,7 +110,7 @@ impl<'a> Upload<'a> {
     /// Appends a range of the object `from`, which the store copies by itself. Unless it is the end of the object, that
     /// range needs [`MIN_PART_BYTES`], and so does whatever was written since the last.
     ///
-    /// A bucket gives a *tag*, which in most is a hash of those bytes.
+    /// A bucket gives a *tag*, which [may be](super::RangeCopies) a hash of those bytes.
     pub fn copy(&mut self, from: &str, range: Range<u64>) -> Result<Option<String>, Error> {
         assert!(self.takes_copies && !range.is_empty());
         if !self.buffer.is_empty() {
@@ -135,7 +137,7 @@ impl<'a> Upload<'a> {
                 let (objects, bucket) = (store.objects()?, store.bucket()?.expect(IS_S3));
                 store.request(COPY_TIMEOUT, async {
                     let bytes = objects.get_range(&from, range).await?;
-                    let tag = format!("{:032x}", xxh3_128(&bytes));
+                    let tag = tag_in_memory(&bytes);
                     let sent = bucket.put_part(&self.name, id, parts.len(), bytes.into());
                     sent.await.map(|_| tag)
                 })?
@@ -155,7 +157,10 @@ impl<'a> Upload<'a> {
                 .request(TRANSFER_TIMEOUT, objects.put(&self.name, bytes.into()))
                 .map(drop);
         }
-        self.send_part()?;
+        // An empty part after a copy would make that one too short to be any but the last.
+        if !self.buffer.is_empty() || !self.takes_copies {
+            self.send_part()?;
+        }
         let multipart = self.multipart.as_mut().expect("it was checked above");
         if let Multipart::Staged(staged) = multipart {
             on_staged(self.store, staged, TRANSFER_TIMEOUT, Staged::complete)?;

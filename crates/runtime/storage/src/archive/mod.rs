@@ -99,6 +99,8 @@ pub struct Connection {
     owned: Mutex<Option<(u64, Instant)>>,
     /// For each shard, a range that a query could not get, until a sample has got it.
     refused: Mutex<BTreeMap<ShardId, (Object, Range<u64>)>>,
+    /// What the store last showed, and when.
+    range_copies: Mutex<Option<(archive::RangeCopies, Instant)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -251,6 +253,7 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
             failure: Mutex::default(),
             owned: Mutex::default(),
             refused: Mutex::default(),
+            range_copies: Mutex::default(),
         }))
         .clone())
 }

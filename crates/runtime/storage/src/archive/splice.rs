@@ -2,15 +2,16 @@
 //!
 //! The server that reads the new object back checks what was sent against its checksums, as it would any upload. For
 //! each range that was copied, it has the store hash both the original's bytes and the new object's, and compares those.
-//! A store hashes a range when it copies it, so that takes an upload which is never finished. Whatever cannot be
-//! compared in this way is read.
+//! A store hashes a range when it copies it, so that takes an upload which is never finished. Where the store has not
+//! [shown](RangeCopies) that it does, or the hashes differ, the range is read.
 //!
 //! If a splice fails for any reason, the part is [written again](super::purge) in full.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
-use archive::Error;
+use archive::{Error, RangeCopies, Upload};
 use directory::{GroupVersion, Manifest, Object, PieceId};
+use host::time::Instant;
 use segments::{Folder, Part, Splice};
 use server::{Transfer, Transferred};
 use wire::ShardId;
@@ -19,9 +20,11 @@ use super::{
     Connection, checksums, fence, indexes,
     names::draw_upload,
     object::{READ_BYTES, Remote},
-    upload::{Content, Failed, upload},
+    upload::{Content, Failed, RECEIPT_SUFFIX, upload},
 };
-use crate::shared::Shared;
+use crate::{lock, shared::Shared};
+
+const RETRY_AFTER: Duration = Duration::from_secs(600);
 
 /// `None` if the part is not to be spliced.
 pub(super) fn purge(
@@ -46,6 +49,9 @@ pub(super) fn purge(
     let Some((original, erased)) = original.zip(manifest.erasures.bounds_for(id.segment)) else {
         return Ok(None);
     };
+    if range_copies(shared, connection, transfer) == RangeCopies::Not {
+        return Ok(None);
+    }
     let mut pace = |bytes| {
         spend(shared, bytes);
         (!shared.is_stopped())
@@ -69,7 +75,7 @@ pub(super) fn purge(
         has_copies: true,
     };
     let uploaded = upload(shared, connection, transfer, content, |upload| {
-        let send = |upload: &mut archive::Upload<'_>, bytes: &[u8]| {
+        let send = |upload: &mut Upload<'_>, bytes: &[u8]| {
             bytes.chunks(READ_BYTES as usize).try_for_each(|bytes| {
                 pace(bytes.len() as u64)?;
                 shared.copy_limits.count(bytes.len());
@@ -84,15 +90,27 @@ pub(super) fn purge(
         let digest = checksums::digest_of_splice(&head);
         Ok((description.fingerprint, digest))
     })?;
-    // A store that overlooks the range copies the whole original, erased reports and all.
-    if let Transferred::Uploaded { object, .. } = uploaded {
-        let path = object.path(connection.group, shard);
-        if matches!(connection.store.size(&path), Ok(Some(it)) if it != description.bytes) {
-            connection.store.delete(&path)?;
-            return Err(Error::Unavailable("it has copied other ranges".into()).into());
-        }
-    }
     Ok(Some(uploaded))
+}
+
+/// A store that has failed is tried again now and then, since that may have been an outage.
+fn range_copies(shared: &Shared, connection: &Connection, transfer: Transfer) -> RangeCopies {
+    match *lock(&connection.range_copies) {
+        Some((known, at)) if known != RangeCopies::Not || at.elapsed() < RETRY_AFTER => {
+            return known;
+        }
+        _ => {}
+    }
+    // A sweep deletes any receipt that has been left behind.
+    let folder = Object::folder(connection.group, transfer.shard);
+    let names = ["a", "b"].map(|it| format!("{folder}/{:016x}{it}{RECEIPT_SUFFIX}", transfer.id));
+    let bytes = shared.data_dir.tuning().min_copy_bytes;
+    let found = (connection.store.try_range_copies(&names, bytes)).unwrap_or_else(|error| {
+        tracing::info!("purges write whole objects again, since the store does not copy: {error}");
+        RangeCopies::Not
+    });
+    *lock(&connection.range_copies) = Some((found, Instant::now()));
+    found
 }
 
 /// Like [`checksums::of_object`] for an object that has just been uploaded, but it reads only what it must.
@@ -128,7 +146,7 @@ fn compare_in_the_store(
     header: &[u8],
 ) -> Result<Vec<Range<u64>>, Failed> {
     let (Transfer { shard, object, .. }, mut equal) = (transfer, Vec::new());
-    if !connection.store.is_a_bucket()? {
+    if range_copies(shared, connection, transfer) != RangeCopies::Hashed {
         return Ok(equal);
     }
     let unavailable = || segments::Error::Unavailable(object.id);
@@ -143,7 +161,7 @@ fn compare_in_the_store(
     };
     let shared_ranges = open(None, shard, &spliced)?.shared_with(&open(None, shard, &original)?)?;
 
-    // It holds reports, so a purge must be able to abort it.
+    // It holds reports, so a later purge must be able to abort it.
     let scratch = Object {
         upload: draw_upload(transfer.id),
         ..object
@@ -158,20 +176,12 @@ fn compare_in_the_store(
         scratch.with_copies(),
         cleared_by,
     )?;
-    let mut is_alike = |here, there| {
-        Ok::<_, Error>(scratch.copy(&spliced.path, here)? == scratch.copy(&original.path, there)?)
-    };
-    // The headers differ, so this shows whether tags say anything of the bytes.
-    let headers = 0..header.len() as u64;
-    if is_alike(headers.clone(), headers)? {
-        return Ok(equal);
-    }
     for [here, there] in shared_ranges {
         // A short one is cheaper to read.
         if here.end - here.start < min_bytes(shared, connection)? / 4 {
             continue;
         }
-        if !is_alike(here.clone(), there)? {
+        if scratch.copy(&spliced.path, here.clone())? != scratch.copy(&original.path, there)? {
             break;
         }
         equal.push(here);
