@@ -34,17 +34,17 @@ Splices meet the deadline, and leave the bill for earlier versions as it was.
 
 ## Measured
 
-`archive/purge_moves_the_whole_archive.py` erases two of 1,200 vehicles from 146 MB, in three parts. Small parts gain least, since each sends 5 MiB. These are its second purge, since the first also tries the store.
+`archive/purge_moves_the_whole_archive.py` erases two of 1,200 vehicles from 146 MB, in three parts. Small parts gain least, since each sends 5 MiB. These leave out the 5 MiB with which each server first tries the store.
 
 | Store | Read | Written |
 |---|---|---|
-| 0.3.0, on the mock bucket | @BASE@ |
+| 0.3.0, on the mock bucket | 387 MB | 146 MB |
 | MinIO of January 2025, with versioning | 21.5 MB | 18.7 MB |
 | SeaweedFS 4.48, with versioning | 165 MB | 18.7 MB |
 | A folder | 150 MB | 3.7 MB |
 
 [The guide](../docs/performance.md#what-a-purge-costs) has a full part, and the arithmetic. With 1,389 vehicles in a part, as on 480 servers, the indexes are small, and three erasures moved 13.6 MB.
-@BIG@
+On a crowded machine, a shard purged 1.2 GB of 1,000 B reports on MinIO at 172 MB/s by its own timing, and read 55 MB. That purge was too short to show a limit.
 
 ## Does the promise hold?
 

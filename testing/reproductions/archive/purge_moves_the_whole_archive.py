@@ -2,8 +2,8 @@
     purge_moves_the_whole_archive.py STORE [VEHICLES REPORTS_EACH REPORT_BYTES ERASED_IN_A_PURGE]
 
 STORE is `folder`, `bucket`, a flaw of lib/copying_bucket.py, or the URL of a real bucket that has versioning.
-BROKEN if a purge reads and writes more than half as many bytes as the archive has. Writing it again takes three times
-as many. A folder may read it once besides, as may a bucket if TAGS_DIFFER is set. A flawed bucket may take any number.
+BROKEN if a purge reads and writes more than 0.6 of the archive's bytes, its servers' trials of the store included. Writing it
+again takes 3. A folder may read it once besides, as may a bucket if TAGS_DIFFER is set. A flawed bucket may take any number.
 BROKEN too if any byte of an erased report is left, or if the group, or one restored from its store, lacks another."""
 
 import glob
@@ -74,7 +74,7 @@ save(gateway, EACH, SIZE)
 archived = archive_and_rest(group, url)
 need(archived > VEHICLES * EACH * SIZE, f"only {archived} bytes were archived")
 is_read_back = STORE == "folder" or "TAGS_DIFFER" in os.environ
-allowed = archived * (10**6 if IS_FLAWED else 1.5 if is_read_back else 0.5)
+allowed = archived * (10**6 if IS_FLAWED else 1.6 if is_read_back else 0.6)
 
 faults, erased = [], []
 for purge in range(2):
