@@ -425,6 +425,21 @@ impl World {
         logs.next().map(|(_, status)| status)
     }
 
+    /// Runs for `span`, and returns the longest time in it for which no leader of `log` committed anything.
+    pub fn longest_stall(&mut self, log: LogId, span: std::time::Duration) -> std::time::Duration {
+        let commit_of = |world: &Self| world.status_if_led(log).map(|it| it.replica.commit);
+        let (began, mut commit) = (self.now(), commit_of(self));
+        let (mut since, mut longest) = (began, Default::default());
+        while self.now() < began + span {
+            self.run_for(crate::event_queue::ms(5));
+            longest = (self.now() - since).max(longest);
+            if commit_of(self) > commit {
+                (since, commit) = (self.now(), commit_of(self));
+            }
+        }
+        longest
+    }
+
     /// Every file on a server's disk, oldest first within a folder, with how many bytes come before its last zeros.
     pub fn files_on(&self, server: ServerId) -> Vec<(String, usize)> {
         let length = |bytes: &[u8]| {

@@ -49,20 +49,8 @@ fn bytes_between_sites(world: &mut World, purposes: &[Purpose]) -> u64 {
     (after.0 - before.0) / (after.1 - before.1)
 }
 
-/// The longest time in the next two seconds for which no leader of vehicle 0's shard commits anything.
 fn longest_stall(world: &mut World) -> Duration {
-    let log = LogId::Shard(world.shard_of(0));
-    let commit_of = |world: &World| world.status_if_led(log).map(|it| it.replica.commit);
-    let (mut commit, mut since, mut longest) = (commit_of(world), world.now(), Duration::ZERO);
-    for _ in 0..400 {
-        world.run_for(ms(5));
-        longest = longest.max(world.now() - since);
-        if commit_of(world) > commit {
-            since = if commit.is_some() { world.now() } else { since };
-            commit = commit_of(world);
-        }
-    }
-    longest
+    world.longest_stall(LogId::Shard(world.shard_of(0)), ms(2000))
 }
 
 fn heal_and_audit(world: &mut World) {
