@@ -434,7 +434,9 @@ impl World {
             self.run_for(crate::event_queue::ms(5));
             longest = (self.now() - since).max(longest);
             if commit_of(self) > commit {
-                (since, commit) = (self.now(), commit_of(self));
+                // A new leader's first commit index is of its predecessor's making.
+                since = if commit.is_some() { self.now() } else { since };
+                commit = commit_of(self);
             }
         }
         longest
