@@ -514,7 +514,11 @@ impl<'a> Reader<'a> {
         } = gathered;
         let stopped_after = loop {
             let from = scan.first_key_after(scanned_last.or(scan.after));
-            if let ([part], None, Some(_)) = (&parts[..], &scan.only, self.segments[0].archived) {
+            if let ([part], None, Some(_)) = (
+                &parts[..],
+                &scan.only,
+                self.segments.first().and_then(|it| it.archived),
+            ) {
                 let positions_ms = scan.positions.start.0..scan.positions.end.0;
                 let visited = part.scan_span(from, &positions_ms, |met| {
                     let (last, count) = match met {
