@@ -39,7 +39,18 @@ The store keeps one to three days of them, and a bucket keeps their earlier vers
 
 ## What was run
 
-Storms and scripted simulations are in `testing/simulation/tests/tails.rs`.
+`archive/restore_loses_a_day_of_reports.py` ran five real servers for 640 s, at 2,000 reports a second of 128 bytes, with the usual settings. A shard split, a server was killed, and a vehicle was erased from the tails. Then every server was killed, its disk deleted, and every report read from the restored group.
+
+| | A folder | MinIO, with versioning |
+|---|---|---|
+| Lost | The last 160 s | The last 163 s |
+| The most that the metric said | 244 s | 244 s |
+| Reports that it had promised, and were lost or wrong | 0 | 0 |
+| Erased bytes in any tail, or any version of one | None | None |
+
+An earlier run, at 3,000 a second, had a quiet spell of 503 s with 1,509,000 reports on the folder. That wrote 188 MB, read as much, and made 806 requests of every kind, with footprints. MinIO's was alike.
+
+`wrenfield-simulation --tails` loses every server twice under load, once amid faults, and holds the restore to what `status` had said. Ordinary storms that have an archive send tails after 3 s, and search them after each purge.
 
 ## Wrong guesses
 
@@ -52,4 +63,5 @@ Storms and scripted simulations are in `testing/simulation/tests/tails.rs`.
 - A pause sends no tails, so a move of the archive is as exposed as it is long. The metric and the alert say so.
 - An unsafe recovery does not salvage from tails. It keeps those that may have the last copy, and a later restore can use them. A purge deletes them, since nothing rewrites another history's tail.
 - A restore ignores a tail that is later than its backup, and does not write it to `left-behind/`.
+- A leader believes its listing. A tail that is deleted is sent again, but one that rots, or that a thief has replaced, is found only by a restore.
 - A purge sends every tail again, from segments, so those parts cross between sites once.

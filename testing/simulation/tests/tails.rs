@@ -178,3 +178,32 @@ fn storms_in_which_every_server_is_lost_keep_what_the_store_was_said_to_have() {
     let (tally, failures) = storms_of_tails(0..6, Trace::default());
     assert!(failures.is_empty() && tally.purges > 0, "{failures:#?}");
 }
+
+#[test]
+fn tails_and_disks_of_any_age_are_restored_together() {
+    for later_disks in [0, 2, 6] {
+        let mut world = group(Archive::DEFAULT_AFTER_S, seconds(5));
+        report_for(&mut world, seconds(20));
+        let mut disks = world.take_cold_copy().disks;
+        world.run_until_whole(TIMEOUT);
+        report_for(&mut world, seconds(30));
+        world.run_for(seconds(30));
+        let in_tails = acked(&world);
+        if later_disks > 0 {
+            world.inflict(Fault::Store(StoreFault::Down, seconds(5)));
+            report_for(&mut world, seconds(3));
+            world.run_for(seconds(2));
+            disks = world.take_cold_copy().disks;
+            disks.truncate(later_disks);
+        }
+        let all = acked(&world);
+
+        world.restore_from_disks(&disks);
+
+        world.run_until_whole(TIMEOUT);
+        let left = Vec::from_iter((0..VEHICLES).map(|it| world.readable(it)));
+        // Two disks have too few pieces of whatever was flushed after the last tail.
+        assert_begin_with(&left, if later_disks == 2 { &in_tails } else { &all });
+        assert!(later_disks == 0 || left.iter().zip(&in_tails).any(|it| it.0.contains(it.1)));
+    }
+}

@@ -53,7 +53,8 @@ fn storm(seed: u64, upheavals: [Option<Upheaval>; 2], must_boot: bool, trace: Tr
     let shape = Shape {
         flush_bytes: 8 << 10,
         periods_ms: &[300, 1000],
-        tail_after: Duration::from_secs([240, 3][(seed / 3 % 2) as usize]),
+        // The simulated store is slow with so many objects, so few seeds have tails.
+        tail_after: Duration::from_secs(if seed % 16 >= 12 { 3 } else { 240 }),
         trace,
         ..Shape::calm(3, 2, 8)
     };
