@@ -46,6 +46,8 @@ Splices meet the deadline, and leave the bill for earlier versions as it was.
 [The guide](../docs/performance.md#what-a-purge-costs) has a full part, and the arithmetic. With 1,389 vehicles in a part, as on 480 servers, the indexes are small, and three erasures moved 13.6 MB.
 On a crowded machine, a shard purged 1.2 GB of 1,000 B reports on MinIO at 172 MB/s by its own timing, and read 55 MB. That purge was too short to show a limit.
 
+Some storms now have short row groups, so that their purges are splices. 151 new ones with an archive and erasures passed, of which 70 made splices, 481 in all. The first 112 ran before the trial of the store was added.
+
 ## Does the promise hold?
 
 The 30 days are a wait, the purge, and 8 for the bucket's earlier versions. A purge does not count as finished while the next has left earlier versions, so the wait cannot be under 9, and the purge has 13.
