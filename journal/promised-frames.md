@@ -43,7 +43,7 @@ The first two columns have batches of 33 to 67 ms, and the last has [batches of 
 - **The check on commits** gained only the last row. We expected it to catch a starved leader, but the first long gap does that. At first it had one try, at one tick, and in 2 runs of 60 that elected nobody. It now lasts for two ticks.
 - **The successor's index** is not measured, since the simulation charges no time for building one.
 - **No election** came of load that starts and stops, stalls towards two followers, pauses of every server, or hosts that steal up to 80 ms a turn. That is minutes of simulated time, and not the hour that the aim names.
-  [Lossy links](bug-3200-lossy-links-hold-elections.md) hold many, as they did before.
+  [Lossy links](bug-3200-lossy-links-hold-elections.md) held many, as they had before, until that bug was fixed.
 
 Two existing tests showed faults in the first version. Machines that stall for 100 to 500 ms each second saw 8, 4 and 10 elections in three minutes, against 5, 0 and 0. So a replica that has seen
 a near miss of its heartbeats now heeds neither new check. And a swamped leader was deposed, and so never learnt to decline the lead. So a loop that is behind makes no promises.
@@ -90,5 +90,4 @@ About 190 of CI's storms and a dozen modules ran before two small fixes, to wast
 
 ## One table of peers
 
-`server/src/rpc/peers.rs` now has when each peer was heard, whether its connection closed, and how late it runs. Detection, relays, the search for a neighbour and the callers of holders read it.
-`health/` still counts its own ticks, `slow/` keeps its own round trips, and a replica keeps its timeout in ticks for light loads and groups that are not finalised.
+This began it, with when each peer was heard, whether its connection closed, and how late it runs. [Health and slowness joined it later](shorter-elections.md#one-table-of-peers).

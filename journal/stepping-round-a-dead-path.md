@@ -81,6 +81,36 @@ Once a busy leader was missed by its frames, the first second was no longer the 
 A server misses with 10 s routes. I did not trace it, but the figures fit the budget's own caution. A victim is in debt when it tries home again after 2 s, so the floor holds that copy back, which gives 280 ms. That try has a single copy,
 so the few that need a second wait 390. To stay away for 30 s from the first would avoid it, and would keep lossy radios from home.
 
+### Three at once
+
+[Real processes](failures-measured.md) then missed most aims. So we printed every packet of the victims that waited over 550 ms in a real drill with two dark sites, and found three causes.
+
+| Cause | Change |
+|---|---|
+| A third of the victims have only the last further address alive, and that copy went twice as late as the first | With three further addresses, the third copy goes with the second. A slow group got all three anyway |
+| A report that fell due among the copies took the last copy's path. When another path answered, it was still in the dark. The next report then met a gap, which stops copies, and both fell back on timeouts. One such took 1.2 s | It waits for the next copy or an answer. If it rode on a copy that lost, it is sent again by the path that won |
+| One dead server marked the radio as lossy for 80 acks, so the next failure began with a single copy | It takes two losses |
+
+Reading found a fourth. The copy of a try of home went to the address that had worked, but from the next port, which might lead to the dead server again. It now takes the very path that worked, and is not held back for debt.
+
+The second cause needs reports under 250 ms apart, as a seventh of the peak's are by chance. It fits the steady 856 to 881 ms of that drill's victims, but we did not count them there.
+
+These are the worst second's p99 of the fleet, and then of its victims, on two seeds. The 5,000 vehicles meet each failure in turn, so later ones find them in debt. Routes take 6 s, and 10 in the first row.
+
+| Design | A server | A site | Two sites | Packets a report in 8 s of slow disks |
+|---|---|---|---|---|
+| The aim | 250, 350 | 350 | 400 | 1.3 |
+| Before | 261 to 264, 298 to 383 | 281 to 288, 392 to 397 | 358, 362 to 366 | 1.87 |
+| The try of home | 237 to 239, 279 to 283 | 360 to 375, 394 to 396 | 354 to 362, 359 to 372 | 1.86 |
+| That, and three at once | 241 to 250, 277 to 283 | 285 to 373, 394 to 398 | 300 to 302, 300 to 306 | 1.85 |
+| Those, and a margin narrower by a tenth of the round trip | 228 to 238, 277 to 283 | 360 to 372, 383 to 385 | 299 to 304, 290 to 307 | 1.85 |
+| **All four changes** | **241 to 250, 277 to 283** | **272 to 273, 278 to 280** | **300 to 305, 296 to 309** | **1.85** |
+| The try of home, and only one copy | 234 to 255, 525 to 528 | 514 to 518, 532 to 533 | 966 to 971, 981 to 983 | 1.60 |
+
+The narrower margin gains about 10 ms, and would cost bytes on every jittery radio. Three at once costs a quiet group 1.035 packets a report in calm, where it was 1.027, and a radio that loses 0.5% 1.014 of the bytes, where it was 1.007.
+
+The last row shows that the aim for slow disks and those for dark sites exclude each other. Even one copy misses 1.3, as 0.3.0's timeouts alone do, and it triples the wait beside two dark sites.
+
 ## The budget
 
 A copy costs what 80 acks earn, up to a debt of 8. That bounds needless copies at 1.25%, and the spike's 4.2 cannot come back. Debt above 3 widens the margin, so a jittery radio keeps some budget for a real fault.

@@ -85,10 +85,10 @@ fn a_dark_site_costs_its_vehicles_one_late_ack() {
 }
 
 #[test]
-fn two_dark_sites_cost_two() {
+fn two_dark_sites_cost_no_more() {
     let mut world = running(4);
     let dead = servers_of(&world, 1..3);
-    assert!(victims_wait(&mut world, &dead, 99) <= ms(600));
+    assert!(victims_wait(&mut world, &dead, 99) <= ms(400));
 }
 
 /// One in nine has two more ports that lead there too.
