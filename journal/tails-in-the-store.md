@@ -51,6 +51,7 @@ The store keeps one to three days of them, and a bucket keeps their earlier vers
 An earlier run, at 3,000 a second, had a quiet spell of 503 s with 1,509,000 reports on the folder. That wrote 188 MB, read as much, and made 806 requests of every kind, with footprints. MinIO's was alike.
 
 `wrenfield-simulation --tails` loses every server twice under load, once amid faults, and holds the restore to what `status` had said. Ordinary storms that have an archive send tails after 3 s, and search them after each purge.
+Seeds 0 to 99 of the first kind passed, and the 25 ordinary seeds up to 122 that have an archive. Of the storms of restores from disks, one was run with tails, and passed.
 
 ## Wrong guesses
 
