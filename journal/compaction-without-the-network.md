@@ -91,6 +91,12 @@ That shard has 4,000 vehicles. The same workload with 100,000, each reporting ev
 
 The tracks' totals between sites were 429 and 222, but those runs had 35 and 9 elections, so they cannot be compared.
 
+## How we know that it is right
+
+`storage/tests/disk/inputs.rs` compares the parity, byte for byte, with that of the real parts: with every input, with some missing or damaged, and with another build's merges.
+In the storms one process in seven keeps no inputs, and servers run two builds. 207 new storms passed, and so did 30 more once light voters and splices had been added. Their holders merged 4,700 pieces of parity for themselves.
+The recorder held through an upgrade from 0.3.0.
+
 ## Wrong guesses
 
 - We expected an index to rescue bundles. Their cost is in where the reports lie, which no index changes.
