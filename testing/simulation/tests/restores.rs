@@ -239,10 +239,15 @@ fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives
     for seed in 2..5 {
         let mut world = archiving(seed);
         report_for(&mut world, seconds(30));
-        let backups = world.backups();
-        report_for(&mut world, seconds(3));
+        // Whatever a backup lists may be archived in the next few seconds, and a restore would then find it.
+        let backups = std::iter::repeat_with(|| {
+            let backups = world.backups();
+            report_for(&mut world, seconds(3));
+            world.lists_unarchived_flushes(&backups).then_some(backups)
+        });
+        let backups = backups.take(20).flatten().next();
 
-        let new = world.restore_from(backups);
+        let new = world.restore_from(backups.expect("the archive is a flush behind at times"));
         assert!(new.shards.values().any(|it| it.lost_from.is_some()));
         world.start_new_group(new);
         let restored = acked(&world).iter().sum::<u64>();
