@@ -3,7 +3,7 @@
 //! It first prints one line: `ready`, a space, and the cursors that were last committed, if any were. It then reads lines:
 //!
 //! - `KEY VALUE` adds a record to the transaction;
-//! - `commit CURSORS` commits those records and these cursors, all or none.
+//! - `commit CURSORS` commits those records and these cursors, all or none. If `WRENFIELD_SINK_AWAITS_COMMITS` is set, it then prints `committed`.
 //!
 //! It recovers from nothing itself. It exits, and a new helper learns from Kafka what was committed.
 //! The sink sets `WRENFIELD_LANE_HAS_RUN` once a helper has been ready, which shows that both topics were there.
@@ -17,7 +17,7 @@ mod transactions;
 
 use std::{
     env, fs,
-    io::{self, BufRead, BufReader},
+    io::{self, BufRead, BufReader, Write},
     mem,
     path::PathBuf,
     time::Duration,
@@ -87,6 +87,7 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
     let mut may_be_lost = cursors.is_empty() && !arguments.begin_again;
     println!("ready {cursors}");
 
+    let tells_of_commits = env::var_os("WRENFIELD_SINK_AWAITS_COMMITS").is_some();
     let (mut input, mut line) = (
         BufReader::with_capacity(1 << 16, io::stdin()),
         String::new(),
@@ -100,7 +101,12 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
         }
         // Half a line, from a sink that died as it wrote, could be half of the cursors.
         match line.strip_suffix('\n').and_then(|it| it.split_once(' ')) {
-            Some(("commit", cursors)) => transactions.commit(cursors)?,
+            Some(("commit", cursors)) => {
+                transactions.commit(cursors)?;
+                if tells_of_commits {
+                    writeln!(io::stdout(), "committed")?;
+                }
+            }
             Some((key, value)) => transactions.add(&arguments.topic, key, value)?,
             None => return transactions.close(),
         }

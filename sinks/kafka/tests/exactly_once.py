@@ -137,10 +137,18 @@ def a_sink_stops_rather_than_skip_or_repeat(group, broker):
     expect_to_stop(group.sink(broker, "reports"), "another history", "--cursor-topic")
 
     broker.create("expiring")
-    sink = group.sink(broker, "expiring")
+    metrics = group.folder / "sink.prom"
+    sink = group.sink(broker, "expiring", "1/1", "--metrics-file", metrics)
     group.run("enroll van")
     group.run("send van", lines=1)
     wait_for(group.saved(["van"]), broker, "expiring")
+    sent_by = time.time()
+
+    def lanes_past_it():
+        lines = metrics.read_text().splitlines()
+        return sum(float(it.split()[1]) > sent_by for it in lines if 'topic="expiring"' in it)
+
+    wait_until("every lane to say that it has caught up", lambda: lanes_past_it() == 12)
     assert sink.end(SIGTERM) == 0
     group.run("send van", lines=1)
     group.run("compact")

@@ -27,6 +27,7 @@ use crate::{
 
 /// For the lanes to end their transactions. One that is left open holds up consumers until the broker ends it.
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+const METRICS_EVERY: Duration = Duration::from_secs(2);
 
 /// Deliver every saved report to another system, exactly once
 #[derive(clap::Args)]
@@ -88,6 +89,9 @@ struct Kafka {
     // refusal. See journal/bug-929-a-sink-without-cursors-repeated-every-report.md.
     #[arg(long)]
     begin_again: bool,
+    /// Keep this file up to date with how far each lane has been delivered, for Prometheus's textfile collector
+    #[arg(long, value_name = "FILE")]
+    metrics_file: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
@@ -99,6 +103,22 @@ impl Kafka {
             .lanes()
             .map(|it| self.helper(it))
             .collect::<Result<_, _>>()?;
+        let delivered = sink::Delivered::default();
+        if let Some(file) = self.metrics_file.clone() {
+            let (delivered, topic) = (delivered.clone(), self.topic.clone());
+            let write = move || {
+                (delivered.write(&file, &topic))
+                    .with_context(|| format!("cannot write {}", file.display()))
+            };
+            write()?;
+            thread::spawn(move || {
+                loop {
+                    thread::sleep(METRICS_EVERY);
+                    // The file then goes stale, which reads as a lag. That is no reason to stop delivering.
+                    write().unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+                }
+            });
+        }
         let mut group = self.target.connect(paths)?;
         // A wrong address should be an error, though from now on any outage is waited out.
         group.ask(api::Client::directory)?;
@@ -113,6 +133,7 @@ impl Kafka {
                 since: self.since,
                 skip_lost: self.skip_lost,
                 skip_earlier: self.skip_earlier,
+                delivered: delivered.clone(),
             };
             let (stop, ended) = (stop.clone(), ended.clone());
             thread::spawn(move || {

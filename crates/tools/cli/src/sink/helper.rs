@@ -6,7 +6,11 @@ use std::{
     io::{self, BufRead, BufReader, Write},
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    thread,
 };
 
 use anyhow::{Context, anyhow, ensure};
@@ -45,21 +49,29 @@ pub fn find_helper(name: &str) -> Option<Command> {
 pub struct Helper {
     process: Child,
     lines: Vec<u8>,
+    /// For each commit that is under way, how far it reaches.
+    commits: mpsc::Sender<Option<WallTime>>,
 }
 
 impl Helper {
-    /// Takes over the lane. Gives what it last committed, too.
-    pub fn start(command: &mut Command) -> anyhow::Result<(Self, Saved)> {
+    /// Takes over the lane. Gives what it last committed, too. `on_commit` is told how far each later commit has reached.
+    pub fn start(
+        command: &mut Command,
+        on_commit: impl Fn(WallTime) + Send + 'static,
+    ) -> anyhow::Result<(Self, Saved)> {
         let had_run = HAS_RUN.load(Ordering::Relaxed);
         command.envs(had_run.then_some(("WRENFIELD_LANE_HAS_RUN", "1")));
+        command.env("WRENFIELD_SINK_AWAITS_COMMITS", "1");
+        let (commits, under_way) = mpsc::channel();
         let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut helper = Self {
             process: process.with_context(|| format!("cannot run {:?}", command.get_program()))?,
             lines: Vec::new(),
+            commits,
         };
         let mut line = String::new();
-        let output = helper.process.stdout.take().expect("it is piped");
-        BufReader::new(output).read_line(&mut line)?;
+        let mut output = BufReader::new(helper.process.stdout.take().expect("it is piped"));
+        output.read_line(&mut line)?;
         let Some(line) = line.strip_suffix('\n') else {
             let was_misinformed = !had_run && HAS_RUN.load(Ordering::Relaxed);
             ensure!(!was_misinformed, TryAgain);
@@ -72,6 +84,10 @@ impl Helper {
         };
         HAS_RUN.store(true, Ordering::Relaxed);
         command.env("WRENFIELD_SINK_HAS_HAD_LANE", "1");
+        thread::spawn(move || {
+            let commits = output.lines().map_while(Result::ok).zip(under_way);
+            commits.filter_map(|(_, until)| until).for_each(on_commit);
+        });
         Ok((helper, committed))
     }
 
@@ -92,7 +108,9 @@ impl Helper {
         &mut self,
         cursors: impl Iterator<Item = &'c Cursor>,
         reaches: &[Reach],
+        until: Option<WallTime>,
     ) -> anyhow::Result<()> {
+        self.commits.send(until).ok();
         let cursors: Vec<_> = cursors
             .map(Cursor::to_string)
             .chain(reaches.iter().map(Reach::to_string))

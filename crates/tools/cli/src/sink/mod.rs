@@ -4,6 +4,7 @@
 //! to the other system. Nothing is kept here: after any failure, a lane begins again from the cursors that were committed.
 
 mod helper;
+mod lag;
 
 use std::{
     collections::BTreeMap,
@@ -20,12 +21,13 @@ use anyhow::{Context, bail};
 use api::{Cursor, WallTime, share::Lane};
 use wire::ShardId;
 
-pub use self::helper::find_helper;
 use self::helper::{Helper, TryAgain};
+pub use self::{helper::find_helper, lag::Delivered};
 use crate::{
     group::Group,
     readers::cursor_moves,
     selection::{Selection, Until, layout_with_every_root},
+    times,
 };
 
 /// Consumers see a report only once it is committed, and a commit costs several round trips.
@@ -41,6 +43,7 @@ pub struct Sink {
     pub since: Option<WallTime>,
     pub skip_lost: bool,
     pub skip_earlier: bool,
+    pub delivered: Delivered,
 }
 
 impl Sink {
@@ -57,7 +60,9 @@ impl Sink {
 
     /// For as long as one helper lasts.
     fn deliver(&mut self, stop: &AtomicBool) -> anyhow::Result<()> {
-        let (mut helper, mut saved) = Helper::start(&mut self.helper)?;
+        let (delivered, lane) = (self.delivered.clone(), self.lane);
+        let on_commit = move |until| delivered.set(lane.to_string(), until);
+        let (mut helper, mut saved) = Helper::start(&mut self.helper, on_commit)?;
         let selection = Selection::of_lane(self.lane, self.since, self.skip_lost);
         // A root that the first commit lacks is taken for one that came later.
         let layout = match saved.has_run {
@@ -70,8 +75,8 @@ impl Sink {
 
         let mut cursors = by_shard(starts.cursors);
         // Or a rerun would take `--since 15min` for a later time.
-        helper.commit(cursors.values(), &saved.reaches)?;
-        let mut committed_at = Instant::now();
+        helper.commit(cursors.values(), &saved.reaches, None)?;
+        let (mut committed_at, mut read) = (Instant::now(), lag::Read::default());
         // A topic has only records, so the next one tells of a blackout. Until then the cursors stay before it.
         let (mut blackout, mut moves) = (None, BTreeMap::new());
         loop {
@@ -84,6 +89,7 @@ impl Sink {
                     let began = page.flagged.as_ref().and_then(|it| it.unconfirmed_after);
                     blackout = blackout.into_iter().chain(began).min();
                     helper.add(&page, &mut blackout)?;
+                    read.add(&page, times::now());
                     moves.extend(cursor_moves(&page));
                     while blackout.is_none()
                         && let Some((shard, cursor)) = moves.pop_first()
@@ -99,7 +105,8 @@ impl Sink {
             }
             // Even with nothing new, since only a commit shows that the lane is still ours.
             if committed_at.elapsed() >= COMMIT_EVERY {
-                helper.commit(cursors.values(), &saved.reaches)?;
+                let until = read.until(cursors.keys().copied(), times::now());
+                helper.commit(cursors.values(), &saved.reaches, until)?;
                 committed_at = Instant::now();
                 if stop.load(Ordering::Relaxed) {
                     return helper.finish();
