@@ -124,7 +124,11 @@ unsafe fn end_command(
     };
     // SAFETY: the caller has promised it.
     copy.copy_from_slice(unsafe { slice_at(result, length) });
-    let end = if has_failed { Inbox::fail } else { Inbox::finish };
+    let end = if has_failed {
+        Inbox::fail
+    } else {
+        Inbox::finish
+    };
     match vehicle.inbox.get_mut().map(|it| end(it, copy)) {
         Some(Ok(())) => Status::Ok,
         Some(Err(FinishError::Storage(error))) => error.into(),
