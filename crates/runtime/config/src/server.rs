@@ -45,8 +45,8 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind_router: Option<Routers>,
     /// The network interface on which to take vehicles' datagrams by AF_XDP, past the kernel's IP and UDP.
-    // Off by default, since it needs privileges, and passes by the firewall and the routes. Turn it on for a server
-    // that is short of CPU or is flooded. See journal/af-xdp.md, which has its gains.
+    // Over a veth it saved 2 to 5 µs of a report's 16 to 20. Off by default, since it needs privileges, and passes by
+    // the firewall and the routes. Turn it on for a server that is short of CPU or is flooded. See journal/af-xdp.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub xdp_interface: Option<String>,
     #[serde(default)]
