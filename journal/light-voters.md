@@ -83,6 +83,11 @@ A voter that rests is promised no frames, so it misses its leader only by heartb
 
 With a fault every 20 s the light voters saved nothing: 721 bytes of IP a report against 715, before the last compaction.
 
+## Storms
+
+Eight storms in 31 have light voters, and so does every seed from a million on. Seeds 1,000,100 to 1,000,299 passed, with over 3,000 wakes among them. They also had the relay, but it is used only while no voter rests.
+Storms of restores with light voters have hardly been run.
+
 ## The decision
 
 They are a setting, `wrenfield redundancy light`. The aim for a server's death is 250 ms in all, and the stall alone is twice that. The other prices are:
