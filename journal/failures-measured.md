@@ -138,6 +138,44 @@ No calm drill held an election, but they add up to 90 s, and the aim is one an h
 - **Slow disks.** The 1.65 is over the whole 24 s, of which 8 were slow. If all the extra packets fell in those, they had about 2.9 a report, where the simulation has 1.9 to 2.0. Here a vehicle makes under two reports in that time,
   so [its one burst of copies](stepping-round-a-dead-path.md#what-bounds-the-slow-disks) is spread over fewer. We did not run old firmware there.
 
+## After the misses were traced
+
+These are of `2f568348`, with [shorter elections](shorter-elections.md) and [three copies at once](stepping-round-a-dead-path.md#three-at-once), by the same method. There was time for two light runs and one at peak,
+and for none of 0.3.0. Our cores waited 2, 31 and 8 s for the host's. Every check held.
+
+| Light | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Old firmware, quick routes: killed | 100, 100 | 414, 414 | 178, 180 |
+| Paused | 141, 145 | 395, 393 | 224, 223 |
+| Dies in silence | 145, 110 | 397, 401 | 254, 244 |
+| Starved | 155, 154 | 385, 385 | 264, 289 |
+| Dies beside a stalled disk | 261, 210 | 393, 389 | 307, 276 |
+| One site dark; two | 778, 791; 795, 799 | 844, 848; 831, 831 | |
+| New firmware, 10 s routes: paused | 259, 261 | 291, 289 | 232, 222 |
+| Dies in silence | 266, 270 | 289, 295 | 232, 230 |
+| One site dark | 264, 266 | 274, 276 | |
+| Two sites dark | **778, 791** | **827, 840** | |
+
+| Peak, new firmware, 1 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Dies in silence | 285 | 307 | 332 |
+| Paused | 254 | 285 | 289 |
+| Graceful restart | 208 | 299 | 317 |
+| One site dark | 332 | 399 | 526 |
+| Two sites dark | 373 | 442 | 593 |
+
+Calm was 86 to 95 at light load and 104 at peak. Radio bytes in calm were 1.003 of old firmware's, and slow disks cost 1.66 packets a report.
+
+- **Two dark sites got worse at light load,** from between 399 and 602. A failover now leaves a debt of two copies, and that drill's vehicles had met two, so the limit of six for several copies refused them the third.
+  A test of the library with that history waited 880 ms. A second copy now goes whenever the third fits within the debt of eight. **That is not yet measured on real processes.**
+- **Beside a stalled disk** the wait fell from between 449 and 532. What remains is the round trips to the farthest voter, which is then needed.
+- **A leader alone** gained nothing that two runs can show. [Its floor](shorter-elections.md#a-leader-alone) is about the aim.
+- **A server's death** costs new firmware one late ack and one delivery, and its victims are over 1% of the fleet. A narrower margin [gained about 10 ms](stepping-round-a-dead-path.md#three-at-once) in the simulation.
+- **The graceful restart at peak** was 121 to 129 before. Its worst second was that of the server's return. It is one run, and we did not trace it.
+- **Still not run:** `surge`, the `wan-*` workloads and an idle server, against 0.3.0.
+
+Of 200 new storms, 199 passed. At `88a54b86`, seed 3,411,112 found a backup whose `.sessions` object was missing, just after one server's store had stopped being a separate one. We did not trace it.
+
 ## The simulated tests do not hold the aims
 
 The bounds in `testing/simulation/tests/paths.rs` guard against a regression, and are all looser than the aims. That they pass says nothing of those.
@@ -146,7 +184,7 @@ The bounds in `testing/simulation/tests/paths.rs` guard against a regression, an
 |---|---|---|---|
 | Packets a report in a quiet group's calm | 1.02, in bytes | 1.04 | It was 1.02, and failed at 1.057. A floor under the threshold brought that to 1.026 to 1.028, which **still misses**, and the bound was raised. A fifth of the test's vehicles send no copies |
 | One site dark | 350 | 400 | Of victims, and without the first second, which has the election |
-| Two sites dark | 400 | 600 | The same |
+| Two sites dark | 400 | 600, and since 400 | The same |
 | Packets a report in the first 8 s of slow disks | 1.3 | 2.0 | |
 
 So the aim for radio bytes is met at 1,300 reports a second for each server, and missed below 100. Our calm drills are also short: each vehicle made three reports, and had few round trips to judge by.

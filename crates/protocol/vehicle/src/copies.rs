@@ -8,9 +8,8 @@ use core::time::Duration;
 
 /// A copy is paid for by so many answers. So needless ones add 1.25% at most, in the long run.
 const COST: u16 = 80;
-/// The debt up to which a packet is copied once, and several times.
-const MOST_FOR_ONE: u16 = 8 * COST;
-const MOST_FOR_SEVERAL: u16 = 6 * COST;
+/// The debt up to which a packet is copied.
+const MOST: u16 = 8 * COST;
 const MOST_FOR_URGENT: u16 = 16 * COST;
 /// What one failover may cost.
 const FREE_DEBT: u16 = 3 * COST;
@@ -40,8 +39,9 @@ impl Copies {
     pub fn wait(&self, is_urgent: bool, fan_out: u8, is_trying_home: bool) -> Option<Duration> {
         let most = match (is_urgent, self.count) {
             (true, _) => MOST_FOR_URGENT,
-            (false, 0) => MOST_FOR_ONE,
-            (false, _) => MOST_FOR_SEVERAL,
+            // The second goes only if the third can too.
+            (false, 1) => MOST - COST,
+            (false, _) => MOST,
         };
         if self.count >= MOST_COPIES || self.debt + COST > most {
             return None;

@@ -47,6 +47,33 @@ fn the_first_copies_get_round_any_dark_site_or_any_two() {
 }
 
 #[test]
+fn two_earlier_failovers_leave_enough_copies_for_two_dark_sites() {
+    type IsDead = fn(Path) -> bool;
+    let dark: [IsDead; 3] = [
+        |it| it.address != 1,
+        |it| it.address != 2,
+        |it| it.address != 3,
+    ];
+    for is_dead in dark {
+        let mut world = settled(1, FOUR_ADDRESSES);
+        for _ in 0..2 {
+            // Every copy is answered, so only one of them is free.
+            world.link.is_dead = Some(|it| it.address == 0);
+            world.link.extra = ms(40);
+            world.report_every(secs(3), 1);
+            (world.link.is_dead, world.link.extra) = (None, ms(0));
+            world.report_every(secs(3), 4);
+        }
+        world.waits.clear();
+        world.link.is_dead = Some(is_dead);
+        world.report_every(secs(3), 1);
+
+        world.assert_all_saved_once();
+        assert!(world.longest_wait() <= ms(600), "{:?}", world.waits);
+    }
+}
+
+#[test]
 fn a_report_that_falls_due_among_copies_goes_by_the_path_that_answers() {
     for (seed, after_ms) in (0..6).flat_map(|seed| [150, 200, 250].map(|it| (seed, it))) {
         let mut world = settled(seed, FOUR_ADDRESSES);
