@@ -30,10 +30,10 @@ pub struct Counters {
     pub queries_refused: u64,
     /// Input that saved nothing, by reason.
     pub dropped: BTreeMap<Dropped, u64>,
-    /// Only the metrics give these.
-    #[serde(skip)]
+    /// They are empty from release 0.3.0.
+    #[serde(default)]
     pub latencies: crate::Latencies,
-    /// Likewise: for how long the loop has neither run nor chosen to sleep.
+    /// Only the metrics give this: for how long the loop has neither run nor chosen to sleep.
     #[serde(skip)]
     pub waited_for_core: std::time::Duration,
     /// Likewise: elections that this server has won in place of a leader that did not hand over.

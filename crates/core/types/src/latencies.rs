@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// How long the steps of saving a report have taken on one server.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Latencies {
     /// From reading a packet off the socket to sealing the ack that says "saved".
     pub ack: Histogram,
@@ -14,10 +16,10 @@ pub struct Latencies {
 }
 
 /// Counts durations in fixed buckets, as Prometheus does.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// The last is for all that exceed every bound.
-    counts: [u64; Self::BOUNDS_US.len() + 1],
+    counts: [u64; Histogram::BOUNDS_US.len() + 1],
     sum_us: u64,
 }
 
@@ -49,6 +51,29 @@ impl Histogram {
     /// How many durations have been recorded.
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
+    }
+
+    /// Those that were recorded after `earlier`, which is this histogram as it once was.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self {
+            counts: std::array::from_fn(|nth| self.counts[nth].saturating_sub(earlier.counts[nth])),
+            sum_us: self.sum_us.saturating_sub(earlier.sum_us),
+        }
+    }
+
+    /// Adds all of `other`'s.
+    pub fn merge(&mut self, other: &Self) {
+        (self.counts.iter_mut().zip(other.counts)).for_each(|(ours, theirs)| *ours += theirs);
+        self.sum_us += other.sum_us;
+    }
+
+    /// The lowest bound that `percent` of them are within, or [`Duration::MAX`]. `None` if there are none.
+    pub fn bound_of(&self, percent: u64) -> Option<Duration> {
+        let count = Some(self.count()).filter(|it| *it > 0)?;
+        let enough = self
+            .cumulative()
+            .find(|(_, within)| within * 100 >= count * percent);
+        Some(enough.map_or(Duration::MAX, |(bound, _)| bound))
     }
 
     /// Their total, to the microsecond.

@@ -23,6 +23,7 @@ mod raft;
 mod refusal;
 mod request;
 mod retry_budget;
+mod roll_call;
 mod shard_request;
 mod status;
 mod storage;
@@ -52,6 +53,7 @@ pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
 pub use refusal::{BackupDelay, Refusal};
 pub use request::{Answer, Page, Report, Request, RequestId, Span};
 pub use retry_budget::RetryBudget;
+pub use roll_call::RollCall;
 pub use shard_request::{ShardAnswer, ShardRequest};
 pub use status::{
     ArchiveProgress, ErasureStatus, Gap, GroupStatus, Health, HistoryStatus, LogStatus,

@@ -216,6 +216,9 @@ pub struct LogStatus {
     /// After an unsafe recovery, it serves nobody until it has had the operator's list of endings.
     #[serde(default, with = "directory::since_v4::hint")]
     pub awaits_endings: bool,
+    /// `None` unless it leads an open shard, and has counted its vehicles. Only the metrics give this.
+    #[serde(skip)]
+    pub roll_call: Option<crate::RollCall>,
 }
 
 /// A vehicle that is sending although it is revoked or over its quota.

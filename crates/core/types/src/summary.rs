@@ -45,6 +45,12 @@ pub struct Summary {
     /// When a hello of it was last accepted, and at which server, as far as its shard's present leader remembers.
     #[serde(default, with = "directory::since_v4::hint")]
     pub last_welcome: Option<(WallTime, ServerId)>,
+    /// Likewise for a packet whose reports had all been saved before.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub last_repeat: Option<(WallTime, ServerId)>,
+    /// Likewise for a packet with no reports, such as one that asks for commands.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub last_poll: Option<(WallTime, ServerId)>,
     /// A gateway writes for it, so it has no key of its own.
     #[serde(default, with = "directory::since_v4::hint")]
     pub has_a_gateway: bool,

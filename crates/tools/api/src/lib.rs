@@ -50,9 +50,9 @@ pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport,
     BetweenSites, Check, Cursor, Departure, Dropped, Ending, Erased, ErasureStatus, FeedPage, Gap,
-    GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names,
-    ProbeStep, Probed, Purpose, Refusal, Resource, Rollback, Scrub, ServerStatus, ShardStage,
-    Slowness, Start, Summary, TurnedAway, WorkshopRefusal,
+    GroupStatus, Health, Histogram, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing,
+    Name, Names, ProbeStep, Probed, Purpose, Refusal, Resource, RollCall, Rollback, Scrub,
+    ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway, WorkshopRefusal,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -34,6 +34,7 @@ mod rotated_file;
 mod safety;
 mod selection;
 mod signals;
+mod silence;
 mod sink;
 mod spreadsheet;
 mod survey;

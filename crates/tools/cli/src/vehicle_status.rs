@@ -6,7 +6,7 @@ use directory::{Layout, ServerId};
 use serde::Serialize;
 use wire::SessionId;
 
-use crate::{escape, group::Group, text, times};
+use crate::{escape, group::Group, silence, text, times};
 
 /// Enough of a report to recognise it by.
 const PAYLOAD_BYTES_SHOWN: usize = 64;
@@ -125,6 +125,8 @@ impl VehicleStatus {
             // The report's own time is to the millisecond.
             let at = self.reports.last().map_or(heard, |report| report.received);
             lines.push(("last heard", self.when_and_where(at, via)));
+            let why = self.date.and_then(|now| silence::explain(summary, at, now));
+            lines.extend(why.map(|it| ("silent", it.into())));
         }
         lines.extend(
             self.reports
@@ -171,7 +173,9 @@ impl VehicleStatus {
         });
         let gateway = (summary.has_a_gateway)
             .then(|| "one writes for it, and must fetch its commands".into());
-        let welcome = (summary.last_welcome).map(|(at, via)| self.when_and_where(at, via));
+        let [welcome, repeat, poll] =
+            [summary.last_welcome, summary.last_repeat, summary.last_poll]
+                .map(|it| it.map(|(at, via)| self.when_and_where(at, via)));
         let refusal = summary.last_refusal.map_or("none known".into(), |it| {
             let when = self.when_and_where(it.at, it.via);
             format!("{when}: {}", explain(it.why, summary))
@@ -180,6 +184,8 @@ impl VehicleStatus {
             ("gateway", gateway),
             ("key", keys),
             ("last welcome", welcome),
+            ("last repeat", repeat),
+            ("last poll", poll),
             ("last refusal", Some(refusal)),
         ])
     }

@@ -34,6 +34,47 @@ fn status_counts_each_session_and_report_once_and_is_healthy_after_splits() {
     );
 }
 
+/// The vehicles that open shards' leaders count, and those of them that have been silent for one minute and for five.
+fn roll_call(world: &World) -> Option<[u64; 3]> {
+    let layout = &world.directory().layout;
+    layout.open_shards().try_fold([0; 3], |sum, shard| {
+        let it = world.status_if_led(LogId::Shard(shard))?.roll_call?;
+        Some([
+            sum[0] + it.vehicles,
+            sum[1] + it.silent[0],
+            sum[2] + it.silent[1],
+        ])
+    })
+}
+
+#[test]
+fn silent_vehicles_are_counted_once_or_not_at_all_through_a_split_and_a_failover() {
+    let mut world = running(7);
+    report(&mut world, 1);
+    world.run_for(seconds(75));
+    (10..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 1));
+    world.run_for(seconds(22));
+    let expected = [VEHICLES as u64, 10, 0];
+    let is_unknown_and_then_right = |world: &mut World| {
+        assert_eq!(roll_call(world), None);
+        for _ in 0..150 {
+            world.run_for(Duration::from_millis(100));
+            assert!(roll_call(world).is_none_or(|it| it == expected));
+        }
+        assert_eq!(roll_call(world), Some(expected));
+    };
+    assert_eq!(roll_call(&world), Some(expected));
+
+    let parent = world.shard_of(0);
+    split_until(&mut world, parent, SplitStep::Done);
+    assert_eq!(world.status_of(LogId::Shard(parent)).roll_call, None);
+    is_unknown_and_then_right(&mut world);
+
+    let leader = world.status_of(LogId::Shard(world.shard_of(0))).seen_by;
+    world.inflict(Fault::Kill(leader));
+    is_unknown_and_then_right(&mut world);
+}
+
 #[test]
 fn a_child_that_cannot_start_stalls_nothing_and_holds_up_no_restart() {
     let mut world = running(8);

@@ -86,6 +86,7 @@ impl RaftGroup {
             alarms: Default::default(),
             commands: Default::default(),
             awaits_endings: false,
+            roll_call: None,
             seen_by,
             replica,
             stage: None,

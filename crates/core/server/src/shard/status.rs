@@ -8,7 +8,9 @@ use replication::Replica;
 use wire::{SessionId, ShardId};
 
 use super::{
-    Shard, history,
+    Shard,
+    call_class::Subject,
+    history,
     history_driver::history_view,
     state::{Index, Stage},
     write::epochs::Epochs,
@@ -54,6 +56,10 @@ impl Shard {
                 .map_or(as_of_last_flush, Index::sessions) as u64;
             status.alarms = self.state.alarm_status(|it| self.name_of(it));
             status.commands = self.state.mail.totals();
+            // One that has been cut off would find every vehicle silent.
+            let is_current = self.serving(replica, cx).takes(Subject::VehiclesOrReaders);
+            status.roll_call =
+                (self.leader.as_ref().filter(|_| is_current)).and_then(|it| it.roll_caller.last);
         }
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;

@@ -5,7 +5,7 @@ use replication::Replica;
 use super::{
     Shard,
     serving::Serving,
-    state::{Command, ledger::TargetConfiguration},
+    state::{Command, Stage, ledger::TargetConfiguration},
 };
 use crate::{
     Outbox,
@@ -37,6 +37,7 @@ impl Shard {
             self.tell_children_of_losses(cx, rpc);
         }
         self.tick_leader(replica, cx, load);
+        self.tick_roll_call(cx);
         self.repeat_endings(replica, cx, rpc, out);
         self.tick_split(replica, cx, rpc);
         self.tick_history(replica, cx, rpc, out);
@@ -127,6 +128,16 @@ impl Shard {
                 Command::SetTarget(TargetConfiguration { revision, target }),
                 &view,
             );
+        }
+    }
+
+    /// A child has only some of its sessions until it opens, and a closed shard's are its children's.
+    fn tick_roll_call(&mut self, cx: &Context) {
+        if let Stage::Open { .. } = self.state.stage
+            && let (Some(leader), Some(index)) = (&mut self.leader, &self.index)
+            && let Some(date) = cx.clock.date(cx.now)
+        {
+            (leader.roll_caller).tick(index, &self.state.calendar, date, cx.now);
         }
     }
 

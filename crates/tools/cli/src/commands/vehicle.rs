@@ -4,9 +4,9 @@ use authority::{Name, Paths};
 
 use crate::{group::Target, vehicle_status::VehicleStatus};
 
-/// Show what the group knows of one vehicle: its last report, its key, and what it was last refused
+/// Show what the group knows of one vehicle: its last report, its key, and why it may be silent
 ///
-/// A refusal or a welcome is known only if the vehicle's shard made it, under its present leader. A packet that no server
+/// A refusal, a welcome, a repeat or a poll is known only if the vehicle's shard judged it, under its present leader. A packet that no server
 /// can open names no vehicle, and is only counted: see REFUSED in `wrenfield status`.
 #[derive(clap::Args)]
 pub struct Vehicle {

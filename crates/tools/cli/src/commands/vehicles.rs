@@ -11,7 +11,7 @@ use std::{
 };
 
 use api::{
-    Missing,
+    Missing, RollCall, WallTime,
     vehicles::{ListedVehicle, VehicleCursorText, VehiclesQuery},
 };
 use authority::Paths;
@@ -20,6 +20,7 @@ use directory::{Layout, LogId};
 use crate::{
     group::{Group, Target},
     text::count,
+    times,
     vehicle_status::excerpt,
 };
 
@@ -49,6 +50,11 @@ pub struct Vehicles {
     // it on when `status` tells of alarms. See journal/vehicles-raise-alarms.md.
     #[arg(long)]
     flagged: bool,
+    /// List only those that have saved nothing for this long, like 15min. It leaves out the revoked, and those that never have
+    // It saves filtering the whole fleet's list, which is still read. Off by default, since it leaves vehicles out. Turn
+    // it on when WrenfieldVehiclesFallenSilent fires. See journal/seeing-the-fleet.md.
+    #[arg(long, value_name = "SPAN", value_parser = silence)]
+    silent: Option<Duration>,
     /// Succeed without the shards that an unsafe recovery has given up
     // It lets scripts list what is left of the fleet. Off by default, since nobody knows which vehicles the list then lacks.
     // Turn it on once those have been enrolled again. See journal/bug-812-a-given-up-shard-failed-every-list.md.
@@ -67,11 +73,20 @@ pub struct Vehicles {
     target: Target,
 }
 
+fn silence(text: &str) -> anyhow::Result<Duration> {
+    let span = times::span(text)
+        .map_err(|why| anyhow::anyhow!("{why}; give a span, like 15min or 2days"))?;
+    anyhow::ensure!(span.as_secs() > 0, "give a second or more, like 15min");
+    Ok(span)
+}
+
 /// A page as it is to be printed, and how many of its latest reports could not be read.
 type Lines = anyhow::Result<(Vec<u8>, usize)>;
 
 impl Vehicles {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        // A page may be old by the time that it is printed, so silence is reckoned up to the start.
+        let began = times::now();
         let mut group = self.target.connect(paths)?;
         let layout = group.ask(api::Client::directory)?.layout;
         let mut first = group.ask(|server| server.vehicles(VehiclesQuery::default()))?;
@@ -99,7 +114,7 @@ impl Vehicles {
                 scope.spawn(move || {
                     let take = || unread.lock().expect("no holder panics").pop();
                     std::iter::from_fn(take)
-                        .try_for_each(|cursor| this.read(cursor, &group, layout, &sender))
+                        .try_for_each(|cursor| this.read(cursor, began, &group, layout, &sender))
                 });
             }
             drop(sender);
@@ -127,6 +142,7 @@ impl Vehicles {
     fn read(
         &self,
         cursor: VehicleCursorText,
+        began: WallTime,
         group: &Group,
         layout: &Layout,
         out: &SyncSender<Lines>,
@@ -144,8 +160,7 @@ impl Vehicles {
             let page = fetch(&group.last_to_answer()).or_else(|_| group.ask(fetch));
             let lines = page.and_then(|mut page| {
                 cursors.extend(page.next);
-                page.vehicles
-                    .retain(|it| it.perhaps_incomplete || !self.flagged);
+                page.vehicles.retain(|it| self.wants(it, began));
                 for vehicle in page.vehicles.iter_mut().filter(|_| self.newest) {
                     if vehicle.newest.is_none() && vehicle.newest_missing.is_none() {
                         (vehicle.newest, vehicle.newest_missing) =
@@ -157,6 +172,12 @@ impl Vehicles {
             out.send(lines).ok()?;
         }
         Some(())
+    }
+
+    fn wants(&self, vehicle: &ListedVehicle, now: WallTime) -> bool {
+        let heard = vehicle.last_heard_ms.filter(|_| !vehicle.revoked);
+        let is_silent_for = |span| heard.is_some_and(|it| RollCall::silence(it, now) >= span);
+        (vehicle.perhaps_incomplete || !self.flagged) && self.silent.is_none_or(is_silent_for)
     }
 
     fn lines(&self, vehicles: &[ListedVehicle]) -> Lines {

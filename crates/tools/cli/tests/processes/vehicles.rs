@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, thread, time::Duration};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::Value;
 
-use crate::rig::{Group, assert_mentions};
+use crate::rig::{Group, assert_mentions, wait_for, wait_until};
 
 const READER: &str = "wrenfield-group/reader";
 
@@ -98,6 +98,63 @@ fn the_list_the_latest_reports_and_a_span_of_time_are_right_after_a_split_and_a_
         &group.refuse("query moving --since 1min --until 2min"),
         &["later than --since"],
     );
+}
+
+#[test]
+fn the_silent_are_listed_once_after_a_split_and_a_shard_that_cannot_be_seen_fails_the_list() {
+    let group = Group::new();
+    let [mut quiet, mut stolen, mut moving, _idle] =
+        ["quiet", "stolen", "moving", "idle"].map(|it| group.enroll(it));
+    stolen.report(group.router());
+    moving.report(group.router());
+    quiet.report(group.router());
+    group.run("revoke stolen");
+    group.run(&format!(
+        "split {}",
+        quiet.vehicle.session().prefix().root()
+    ));
+    let away = group.away(READER, 1);
+    let silent = |span| {
+        let lines = group.run(&format!("vehicles --silent {span} --latest --json {away}"));
+        assert_eq!(lines.lines().count(), latest(&lines).len());
+        Vec::from_iter(latest(&lines).into_keys())
+    };
+    assert!(silent("15min").is_empty());
+    wait_until("both to be silent", || silent("3s") == ["moving", "quiet"]);
+    wait_until("one to be heard again", || {
+        moving.report(group.router());
+        silent("3s") == ["quiet"]
+    });
+    for (span, words) in [
+        ("15", "like 15min"),
+        ("soon", "like 15min"),
+        ("0s", "a second or more"),
+    ] {
+        let mut process = group.start(&format!("vehicles --silent {span}"), "");
+        assert_eq!(process.wait().code(), Some(2));
+        assert_mentions(&process.stderr(), &[words]);
+    }
+
+    (2..=5).for_each(|server| group.kill(server));
+    assert_mentions(
+        &group.refuse(&format!("vehicles --silent 15min {away}")),
+        &["did not answer"],
+    );
+}
+
+#[test]
+fn vehicle_says_that_one_which_repeats_itself_is_missing_its_acks() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    van.queue();
+    let status = wait_for("a repeat", || {
+        if let Some((packet, _)) = van.transmit() {
+            van.send(group.server(5), &packet);
+        }
+        Some(group.run("vehicle van")).filter(|it| it.contains("dropping the group's acks"))
+    });
+    assert_mentions(&status, &["with 2 reports saved", "last repeat"]);
 }
 
 /// Bug 921.

@@ -108,6 +108,18 @@ impl SessionSnapshot {
         Self::new(Vec::from_iter(rows).into_flattened().into(), names)
     }
 
+    #[cfg(test)]
+    pub(crate) fn of_sessions(
+        all: impl Iterator<Item = (SessionId, super::session::Session)>,
+    ) -> Self {
+        let rows = all.map(|(id, session)| {
+            let mut row = [0; _];
+            session_snapshot::encode(id, &session, 0, &mut row);
+            row
+        });
+        Self::from_rows(rows, Names::default())
+    }
+
     /// With `change` made to every row, which must leave its id alone.
     pub(super) fn map(&self, change: impl FnMut(&Row) -> Row) -> Self {
         Self::from_rows(self.rows().map(change), self.names().collect())

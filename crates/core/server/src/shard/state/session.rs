@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut};
 use directory::ServerId;
-use keys::GroupTime;
+use keys::{GroupTime, WallTime};
 use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
 use super::{
@@ -183,22 +183,24 @@ impl Session {
         GroupTime(u64::from(self.heard_s) * 1000 + 999)
     }
 
+    /// The date of its last report, rounded down, and the server that received that.
+    pub fn last_heard(&self, calendar: &Calendar) -> Option<(WallTime, ServerId)> {
+        let offset = calendar.offset_at(self.heard_by());
+        (self.via != 0).then(|| (offset.date_at(self.heard_from()), ServerId(self.via)))
+    }
+
     pub fn summary(&self, calendar: &Calendar) -> Summary {
-        let heard = (
-            calendar
-                .offset_at(self.heard_by())
-                .date_at(self.heard_from()),
-            ServerId(self.via),
-        );
         Summary {
             reports: self.position.next,
             erased: 0,
-            last_heard: (self.via != 0).then_some(heard),
+            last_heard: self.last_heard(calendar),
             connected: self.has_connected(),
             revoked: self.revoked,
             supports: self.supports,
             last_refusal: None,
             last_welcome: None,
+            last_repeat: None,
+            last_poll: None,
             has_a_gateway: false,
             unconfirmed_after: None,
             name: None,

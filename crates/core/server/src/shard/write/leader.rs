@@ -32,6 +32,7 @@ use super::{
     refusals::Refusals,
     registration::Reservations,
     reorder::{Held, Reorder},
+    roll_call::RollCaller,
     traffic::Traffic,
 };
 use crate::{
@@ -74,6 +75,7 @@ pub(crate) struct Leader {
     pub meter: Meter,
     pub traffic: Traffic,
     pub probes: Probes,
+    pub roll_caller: RollCaller,
     /// The log entry that will be proposed next.
     pub(super) draft: Draft,
     /// The length of the draft, if it began with a probe.
@@ -127,6 +129,7 @@ impl Leader {
             draft: Draft::after(state.time, state.calendar.offset()),
             lone_probe_bytes: None,
             probes: Probes::new(cx.now),
+            roll_caller: RollCaller::new(cx.now),
             admission: AdmissionControl::new(cx.now),
             compression: Compression::default(),
             saw_stop_and_wait: false,
@@ -477,6 +480,10 @@ impl Leader {
                 via,
                 reports,
             });
+        }
+        if new == 0 && already_saved.is_some() {
+            let (is_empty, via) = (packet.reports.0.is_empty(), requester.origin.server);
+            (self.refusals).note_nothing_new(id, is_empty, via, view.date);
         }
         if is_opening || saves {
             self.change(id, session);

@@ -20,6 +20,7 @@ mod probes;
 pub(super) mod refusals;
 mod registration;
 mod reorder;
+mod roll_call;
 mod traffic;
 mod workshops;
 mod writers;

@@ -1,4 +1,4 @@
-//! The last thing that a leader refused each session, and its last welcome, for an operator who asks why a vehicle is silent.
+//! The last thing that a leader refused each session, and its last packets that saved nothing, for an operator who asks why a vehicle is silent.
 //!
 //! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
 //! session's entry gives way to that of any other that shares its slot.
@@ -23,6 +23,8 @@ pub(crate) struct Refusals {
     refusals: Slots<Refused>,
     /// Apart, so that a fleet's handshakes push out no refusal.
     welcomes: Slots<(WallTime, ServerId)>,
+    repeats: Slots<(WallTime, ServerId)>,
+    polls: Slots<(WallTime, ServerId)>,
 }
 
 impl Refusals {
@@ -38,10 +40,25 @@ impl Refusals {
         self.welcomes.put(session, (at, via));
     }
 
+    pub fn note_nothing_new(
+        &mut self,
+        session: SessionId,
+        is_empty: bool,
+        via: ServerId,
+        at: WallTime,
+    ) {
+        match is_empty {
+            true => self.polls.put(session, (at, via)),
+            false => self.repeats.put(session, (at, via)),
+        }
+    }
+
     pub fn last(&self, session: SessionId) -> Recalled {
         Recalled {
             refusal: self.refusals.get(session),
             welcome: self.welcomes.get(session),
+            repeat: self.repeats.get(session),
+            poll: self.polls.get(session),
         }
     }
 

@@ -5,6 +5,7 @@ mod condition;
 mod page;
 mod stored;
 mod traffic;
+mod vehicles;
 
 use prometheus::{Registry, TextEncoder, proto};
 
@@ -20,6 +21,7 @@ pub fn render(seen: &Snapshot) -> String {
     page.traffic(&seen.counters);
     seen.counters.host.iter().for_each(|it| page.host(it));
     page.logs(seen);
+    page.vehicles(seen);
     page.disk(&seen.counters.storage);
     page.archive(seen);
     let mut families = page.0.gather();

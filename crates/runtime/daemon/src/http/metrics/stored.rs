@@ -112,9 +112,11 @@ impl Page {
             "At 32 MiB the shard takes commands only from senders that have few pending.",
             |it| it.epoch.map(|_| it.commands.bytes),
         );
-        of_each("shard_sessions", "Vehicles that have connected.", |it| {
-            it.epoch.map(|_| it.sessions)
-        });
+        of_each(
+            "shard_sessions",
+            "Vehicles that have been registered or have connected.",
+            |it| it.epoch.map(|_| it.sessions),
+        );
         of_each("shard_reports", "Saved, expired ones included.", |it| {
             it.stage.map(|_| it.reports)
         });
