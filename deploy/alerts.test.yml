@@ -602,3 +602,51 @@ tests:
         exp_samples:
           - { labels: '{alertname="WrenfieldKernelDropsDatagrams"}', value: 1 }
           - { labels: '{alertname="WrenfieldNoRestartProof"}', value: 1 }
+
+  - name: 105 of 805 vehicles fall silent, beside many that have long been parked
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shard_vehicles{instance="a", log="0"}', values: 5805x300 }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="a", log="0", span="15m"}', values: 5020x40 5105x260 }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="a", log="0", span="1h"}', values: 5000x300 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 13m, exp_samples: [{ labels: '{alertname="WrenfieldVehiclesFallenSilent"}', value: 1 }] }
+
+  - name: a failover and two quick splits count no vehicle twice, and a shard that is unseen is not taken for a well one
+    interval: 15s
+    input_series:
+      - { series: 'wrenfield_shards{instance="a"}', values: 1x19 3x280 }
+      - { series: 'wrenfield_shard_sessions{instance="a", log="0"}', values: 400x300 }
+      - *control
+      - { series: 'wrenfield_log_claim{instance="a", log="2", claim="acks", standing="holds"}', values: 1x300 }
+      - { series: 'wrenfield_log_claim{instance="a", log="3", claim="acks", standing="holds"}', values: 1x300 }
+      - { series: 'wrenfield_log_claim{instance="a", log="4", claim="acks", standing="holds"}', values: 1x300 }
+      - { series: 'wrenfield_shard_vehicles{instance="a", log="0"}', values: 400x10 stale }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="a", log="0", span="15m"}', values: 8x10 stale }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="a", log="0", span="1h"}', values: 0x10 stale }
+      - { series: 'wrenfield_shard_vehicles{instance="b", log="0"}', values: _x10 400x9 stale }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="b", log="0", span="15m"}', values: _x10 8x9 stale }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="b", log="0", span="1h"}', values: _x10 0x9 stale }
+      - { series: 'wrenfield_shard_superseded{instance="c", log="0"}', values: _x20 1x280 }
+      - { series: 'wrenfield_shard_superseded{instance="c", log="1"}', values: _x20 1x280 }
+      - { series: 'wrenfield_shard_vehicles{instance="c", log="3"}', values: _x20 100x280 }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="c", log="3", span="15m"}', values: _x20 2x280 }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="c", log="3", span="1h"}', values: _x20 0x280 }
+      - { series: 'wrenfield_shard_vehicles{instance="c", log="4"}', values: _x20 100x280 }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="c", log="4", span="15m"}', values: _x20 2x280 }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="c", log="4", span="1h"}', values: _x20 0x280 }
+      - { series: 'wrenfield_shard_vehicles{instance="d", log="2"}', values: _x22 200x20 stale }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="d", log="2", span="15m"}', values: _x22 4x20 stale }
+      - { series: 'wrenfield_shard_vehicles_silent{instance="d", log="2", span="1h"}', values: _x22 0x20 stale }
+    promql_expr_test:
+      - expr: &total sum(span:wrenfield_vehicles_silent:sum{span="15m"})
+        eval_time: 2m30s
+        exp_samples: &eight [{ labels: "{}", value: 8 }]
+      - { expr: *total, eval_time: 5m, exp_samples: [] }
+      - { expr: *total, eval_time: 5m30s, exp_samples: *eight }
+      - { expr: *total, eval_time: 12m, exp_samples: [] }
+      - { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldVehiclesUncounted"}', value: 1 }] }

@@ -78,6 +78,45 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is healthy, but has acknowledged nothing for an hour. Check its routes and its firewall."
 
+      # Each vehicle is counted once: a shard's old and new leaders are not added, and nor are a parent and its children.
+      # A count lasts for three scrapes, since a new leader takes 10 s to make its first.
+      - record: log:wrenfield_vehicles:max45s
+        expr: max by (log) (last_over_time(wrenfield_shard_vehicles[45s])) unless on (log) last_over_time(wrenfield_shard_superseded[45s])
+      - record: log_span:wrenfield_vehicles_silent:max45s
+        expr: max by (log, span) (last_over_time(wrenfield_shard_vehicles_silent[45s])) and on (log) log:wrenfield_vehicles:max45s
+      - record: fleet:wrenfield_shards_uncounted:count
+        expr: max(max_over_time(wrenfield_shards[45s])) - (count(log:wrenfield_vehicles:max45s) or vector(0))
+      # The fleet's totals are absent while any shard is uncounted.
+      - record: fleet:wrenfield_vehicles:sum
+        expr: sum(log:wrenfield_vehicles:max45s) and on () fleet:wrenfield_shards_uncounted:count == 0
+      - record: span:wrenfield_vehicles_silent:sum
+        expr: sum by (span) (log_span:wrenfield_vehicles_silent:max45s) and on () fleet:wrenfield_shards_uncounted:count == 0
+      # Of those heard in the last hour, the share that has not been for 15 minutes. It goes by whichever shards are
+      # counted, and is absent below 20 vehicles.
+      - record: fleet:wrenfield_vehicles_fallen_silent:ratio
+        expr: |
+          (sum(log_span:wrenfield_vehicles_silent:max45s{span="15m"}) - sum(log_span:wrenfield_vehicles_silent:max45s{span="1h"}))
+          / (sum(log:wrenfield_vehicles:max45s) - sum(log_span:wrenfield_vehicles_silent:max45s{span="1h"}) >= 20)
+      # Vehicles also fall silent when they park. What is usual is the most at about this time yesterday, or a week ago.
+      - alert: WrenfieldVehiclesFallenSilent
+        expr: |
+          fleet:wrenfield_vehicles_fallen_silent:ratio > 0.1
+          unless fleet:wrenfield_vehicles_fallen_silent:ratio <= 0.1 + max_over_time(fleet:wrenfield_vehicles_fallen_silent:ratio[1h] offset 23h30m)
+          unless fleet:wrenfield_vehicles_fallen_silent:ratio <= 0.1 + max_over_time(fleet:wrenfield_vehicles_fallen_silent:ratio[1h] offset 6d23h30m)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the vehicles that reported in the last hour have been silent for 15 minutes. `wrenfield vehicles --silent 15min` lists them."
+
+      - alert: WrenfieldVehiclesUncounted
+        expr: |
+          fleet:wrenfield_shards_uncounted:count > 0 and on () count(wrenfield_shard_sessions)
+          unless on () ALERTS{alertname="WrenfieldNotAcknowledging", alertstate="firing"}
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nobody can tell whether the vehicles of {{ $value }} shards are silent. See `wrenfield status`, and finish any upgrade."
+
       - alert: WrenfieldAcksSlow
         expr: 1 - sum(rate(wrenfield_ack_seconds_bucket{le="0.25"}[2m])) / sum(rate(wrenfield_ack_seconds_count[2m])) > 0.01
         for: 5m
