@@ -121,6 +121,8 @@ struct Server {
     unlisted: Vec<LogId>,
     disk: Option<disks::Disk>,
     counters: Option<api::Counters>,
+    #[serde(skip)]
+    counted_at: Option<Instant>,
 }
 
 #[derive(Serialize)]
@@ -192,9 +194,15 @@ struct Probed {
     complaint: Option<String>,
     revoked: bool,
     counters: Option<api::Counters>,
+    counted_at: Option<Instant>,
 }
 
 impl Overview {
+    /// Every member's, with when they came.
+    pub fn counters(&self) -> impl Iterator<Item = (ServerId, Option<(Instant, &api::Counters)>)> {
+        (self.servers.iter()).map(|it| (it.id, it.counted_at.zip(it.counters.as_ref())))
+    }
+
     pub fn gather(group: &mut Group, paths: &Paths) -> anyhow::Result<Self> {
         let mut status = group.ask(api::Client::status)?;
         let date_skew_ms = status.date.map(clocks::ms_ahead_of_ours);
@@ -399,6 +407,7 @@ impl Probed {
             Ok(status) => Self {
                 status: Some(status),
                 counters: client.counters().ok(),
+                counted_at: Some(Instant::now()),
                 ..Self::default()
             },
             Err(api::Error::Rejected { message, .. }) => Self {
@@ -428,6 +437,7 @@ impl Server {
                 complaint,
                 revoked,
                 counters,
+                counted_at,
                 ..
             },
             own,
@@ -465,6 +475,7 @@ impl Server {
                 Some(disks::Disk::new(server.disk.as_ref()?, counters.as_ref()))
             }),
             counters,
+            counted_at,
         }
     }
 }

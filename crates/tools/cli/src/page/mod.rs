@@ -4,11 +4,13 @@
 //! random path. That path is what keeps out this machine's other users, and other sites open in the browser.
 
 mod controls;
+mod trends;
 
 use std::{
     net::{SocketAddr, TcpListener},
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
+    time::Instant,
 };
 
 use anyhow::{Context, ensure};
@@ -23,8 +25,11 @@ use axum::{
 use serde_json::{Value, json};
 use tokio::{runtime, task};
 
-use self::controls::Button;
 pub use self::controls::{Controls, Kill};
+use self::{
+    controls::Button,
+    trends::{Reading, Trends},
+};
 use crate::{
     group::Group,
     overview::Overview,
@@ -84,6 +89,7 @@ impl Page {
             })
         };
         let at = |path| format!("{base}{path}");
+        let trends = Arc::new(Mutex::new(Trends::new(Instant::now())));
         Router::new()
             .route(
                 base,
@@ -96,7 +102,7 @@ impl Page {
             )
             .route(
                 &at("overview"),
-                get(async |page| answer(page, Self::overview).await),
+                get(async move |page| answer(page, move |it| it.overview(&trends)).await),
             )
             .route(
                 &at("seconds"),
@@ -115,9 +121,18 @@ impl Page {
             .with_state(Arc::new(self))
     }
 
-    fn overview(&self) -> anyhow::Result<Value> {
+    fn overview(&self, trends: &Mutex<Trends>) -> anyhow::Result<Value> {
+        let began = Instant::now();
         let overview = Overview::gather(&mut self.group.clone(), &self.paths)?;
-        Ok(json!({ "summary": overview.headlines(), "overview": overview }))
+        let readings =
+            (overview.counters()).map(|(id, it)| (id, it.map(|(at, it)| Reading::new(at, it))));
+        let mut trends = trends.lock().expect("no holder panics");
+        trends.record(readings.collect(), began, Instant::now());
+        Ok(json!({
+            "summary": overview.headlines(),
+            "overview": overview,
+            "trends": { "now_s": trends.last_s(), "samples": trends.samples },
+        }))
     }
 
     /// Only vehicles know how long they wait, so this is `null` where they are not ours.

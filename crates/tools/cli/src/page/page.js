@@ -1,11 +1,14 @@
 // Draws what the binary's `page` module serves. All text goes in as text, never as markup.
 
 const SECONDS_SHOWN = 60;
+const WAITS = { "1 ms": 1, "10 ms": 10, "100 ms": 100, "1 s": 1e3, "10 s": 1e4 };
+/** The last bound of the servers' histograms. */
+const LONGEST_TIMED_MS = 2500;
 const byId = (id) => document.getElementById(id);
 const number = (value) => Math.round(value).toLocaleString("en");
 
 function make(tag, attributes, ...children) {
-  const namespace = ["line", "text"].includes(tag) ? "2000/svg" : "1999/xhtml";
+  const namespace = ["line", "text", "path", "rect"].includes(tag) ? "2000/svg" : "1999/xhtml";
   const element = document.createElementNS(`http://www.w3.org/${namespace}`, tag);
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   element.append(...children);
@@ -35,12 +38,53 @@ function showCondition(condition, headline) {
 }
 
 async function drawGroup() {
-  const { overview, summary: [[condition, headline], ...facts] } = await ask("overview");
+  const { overview, trends, summary: [[condition, headline], ...facts] } = await ask("overview");
   showCondition(condition, headline);
   byId("facts").replaceChildren(...terms(facts));
   byId("advice").replaceChildren(...overview.advice.map((advice) => make("li", {}, advice)));
+  drawTrends(trends);
   drawSites(overview.servers);
   byId("shards").replaceChildren(...[...overview.shards, overview.control].map(logRow));
+}
+
+/** Draws each of `series` in steps. `height` is from 0 to 1. What is unknown is a gap, and what is partly known is shaded. */
+function plot(id, { now_s, samples }, series, marks, height) {
+  const chart = byId(id);
+  const [left, top, floor] = [58, 8, 130];
+  const minutes = Math.min(5, Math.ceil((now_s - (samples[0]?.from_s ?? now_s)) / 60) || 1);
+  const x = (s) => left + (chart.clientWidth - left) * Math.max(0, 1 - (now_s - s) / (60 * minutes));
+  const y = (value) => floor - (floor - top) * height(value);
+  const shades = samples
+    .filter((it) => it.uncounted)
+    .map((it) => make("rect", { x: x(it.from_s), width: x(it.until_s) - x(it.from_s), y: top, height: floor - top }));
+  const scale = marks.flatMap(([label, value]) => [
+    make("line", { x1: left, x2: "100%", y1: y(value), y2: y(value) }),
+    make("text", { x: 0, y: y(value) + 4 }, label),
+  ]);
+  const paths = Object.entries(series).map(([key, kind]) => {
+    const steps = samples
+      .filter((it) => it[key] !== null)
+      .map((it, nth, all) => `${all[nth - 1]?.until_s === it.from_s ? "L" : "M"}${x(it.from_s)} ${y(it[key])}H${x(it.until_s)}`);
+    return make("path", { class: kind, d: steps.join("") });
+  });
+  const times = [make("text", { x: left, y: 146 }, `${minutes} min ago`), make("text", { x: "100%", y: 146, "text-anchor": "end" }, "now")];
+  chart.replaceChildren(...shades, ...scale, ...paths, ...times);
+}
+
+function drawTrends(trends) {
+  const rates = { handshakes_per_s: "healthy", put_off_per_s: "down", reports_per_s: "p50" };
+  const most = Math.max(4, ...trends.samples.flatMap((it) => Object.keys(rates).map((key) => it[key])));
+  const step = [1, 2, 5, 10].map((it) => it * 10 ** Math.floor(Math.log10(most / 4))).find((it) => 4 * it >= most);
+  plot("rates", trends, rates, [0, 1, 2, 3, 4].map((nth) => [number(nth * step), nth * step]), (rate) => rate / (4 * step));
+  plot("acks", trends, { p99_ms: "p99", p50_ms: "p50" }, Object.entries(WAITS), (ms) => Math.min(4, Math.log10(Math.max(ms, 1))) / 4);
+
+  const now = trends.samples.findLast((it) => it.until_s === trends.now_s);
+  const bound = (ms) => (ms > LONGEST_TIMED_MS ? `over ${number(LONGEST_TIMED_MS)} ms` : `within ${ms.toLocaleString("en")} ms`);
+  const leftOut = now?.uncounted ? `; shaded: ${now.uncounted} of the servers left out` : "";
+  byId("rates-now").textContent = now
+    ? `now ${number(now.reports_per_s)} saved, ${number(now.handshakes_per_s)} handshakes, ${number(now.put_off_per_s)} put off${leftOut}`
+    : "not known yet";
+  byId("acks-now").textContent = now?.p50_ms ? `now p50 ${bound(now.p50_ms)}, p99 ${bound(now.p99_ms)}${leftOut}` : "no ack has just been timed";
 }
 
 let last = { at: 0, saved: new Map() };
@@ -89,7 +133,7 @@ async function drawWaits() {
   const [left, floor] = [50, 142];
   const x = (index) => left + ((chart.clientWidth - left) * (index + 0.5)) / SECONDS_SHOWN;
   const y = (ms) => floor - 32 * Math.min(4, Math.log10(Math.max(ms, 1)));
-  const scale = Object.entries({ "1 ms": 1, "10 ms": 10, "100 ms": 100, "1 s": 1e3, "10 s": 1e4 }).flatMap(([label, ms]) => [
+  const scale = Object.entries(WAITS).flatMap(([label, ms]) => [
     make("line", { x1: left, x2: "100%", y1: y(ms), y2: y(ms) }),
     make("text", { x: 0, y: y(ms) + 4 }, label),
   ]);

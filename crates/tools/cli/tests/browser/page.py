@@ -48,6 +48,11 @@ def rates_by_site():
     return [sum(map(int, re.findall(r"(\d+)/s", site))) for site in text("sites").split("Site ")[1:]]
 
 
+def steps_in(selector):
+    script = "return document.querySelector(arguments[0])?.getAttribute('d') ?? ''"
+    return browser.execute_script(script, selector).count("H")
+
+
 def the_page_shows_a_working_group():
     see("condition", "healthy")
     see("now", r"[1-9]\d* acked/s")
@@ -71,6 +76,7 @@ def a_killed_server_is_missed_and_comes_back():
     server = press("kill", r"Killed server (\d)")[1]
     see("sites", f"Server {server} down")
     see("shards", "degraded")
+    until("its absence from the charts", lambda: browser.find_elements("css selector", "#rates rect"))
     see("sites", f"Server {server} healthy")
     see("condition", "healthy")
 
@@ -89,12 +95,17 @@ def a_report_is_never_taken_for_markup():
     see("reports", "<b>bold</b>")
 
 
-def away_from_up_there_are_no_buttons():
+def away_from_up_there_are_rates_and_waits_but_no_buttons():
     with subprocess.Popen([wrenfield, "page"], stdout=subprocess.PIPE, text=True) as page:
         try:
             browser.get(page.stdout.readline().split()[-1])
             see("headline", "6 servers")
             assert not browser.find_elements("tag name", "button")
+            see("rates-now", r"now [1-9]\d* saved")
+            see("acks-now", r"p50 within [\d.,]+ ms, p99 \w+ [\d.,]+ ms")
+            until("a history", lambda: steps_in("#rates .p50") >= 8 and steps_in("#acks .p99") >= 8)
+            browser.refresh()
+            assert until("the history again", lambda: steps_in("#rates .p50")) >= 8
         finally:
             browser.get("about:blank")
             page.terminate()
@@ -115,7 +126,7 @@ with open_browser() as browser:
     for file in screenshot:
         browser.find_element("tag name", "body").screenshot(file)
     a_report_is_never_taken_for_markup()
-    away_from_up_there_are_no_buttons()
+    away_from_up_there_are_rates_and_waits_but_no_buttons()
     errors = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
     assert not errors, errors
 print("the status page showed a kill, a rekey, a flap and a spray")
