@@ -42,7 +42,7 @@ It goes by whichever shards are counted, so that one unseen shard does not hide 
 ## Why one is silent
 
 `vehicle` had the last welcome and refusal. Two cases left no trace: a van that repeats itself because its acks are dropped, and one that is in touch with nothing to report.
-The leader now notes both, as it does welcomes, and only for packets that save nothing. We did not time that. `vehicle` explains the latest sign that came 5 s or more after the last report.
+The leader now notes the last of either, as it does welcomes, and only for packets that save nothing. We did not time that. `vehicle` explains the latest sign that came 5 s or more after the last report.
 
 We first had an empty packet mean "nothing to report". A real `send` showed that one also follows a handshake, so the words now allow for a link that drops larger packets.
 

@@ -145,14 +145,14 @@ paths:
                     description: When a hello of it was last accepted, and at which server, as far as its shard's present leader remembers.
                     type: [array, "null"]
                     prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
-                  last_repeat:
-                    description: Likewise for a packet whose reports had all been saved before.
-                    type: [array, "null"]
-                    prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
-                  last_poll:
-                    description: Likewise for a packet with no reports, such as one that asks for commands.
-                    type: [array, "null"]
-                    prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
+                  last_idle_packet:
+                    description: Likewise, its last packet that was accepted and had nothing to save.
+                    type: [object, "null"]
+                    required: [is_repeat, at, via]
+                    properties:
+                      is_repeat: { type: boolean, description: "Its reports had all been saved before. Otherwise it had none, like one that asks for commands." }
+                      at: { $ref: "#/components/schemas/Time" }
+                      via: { type: integer, format: int32 }
                   last_refusal:
                     description: As far as its shard's present leader remembers. If the session is not `revoked`, that reason is of a key which it no longer has.
                     type: [object, "null"]

@@ -63,7 +63,7 @@ pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, Departure, DiskStatus, ProbeStep, Probed,
     ReplicaStatus, StorageStatus, Traffic,
 };
-pub use summary::{Refused, Summary};
+pub use summary::{IdlePacket, Refused, Summary};
 pub use throttle::Throttle;
 pub use token_bucket::TokenBucket;
 pub use vehicles::{LatestReport, ListedVehicle, Missing, VehicleCursor, VehiclePage};

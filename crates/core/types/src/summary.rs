@@ -45,12 +45,9 @@ pub struct Summary {
     /// When a hello of it was last accepted, and at which server, as far as its shard's present leader remembers.
     #[serde(default, with = "directory::since_v4::hint")]
     pub last_welcome: Option<(WallTime, ServerId)>,
-    /// Likewise for a packet whose reports had all been saved before.
+    /// Likewise, its last packet that was accepted and had nothing to save.
     #[serde(default, with = "directory::since_v4::hint")]
-    pub last_repeat: Option<(WallTime, ServerId)>,
-    /// Likewise for a packet with no reports, such as one that asks for commands.
-    #[serde(default, with = "directory::since_v4::hint")]
-    pub last_poll: Option<(WallTime, ServerId)>,
+    pub last_idle_packet: Option<IdlePacket>,
     /// A gateway writes for it, so it has no key of its own.
     #[serde(default, with = "directory::since_v4::hint")]
     pub has_a_gateway: bool,
@@ -71,6 +68,17 @@ impl Summary {
 
     /// From here on, [`key_replacements`](Self::key_replacements) says only that there have been at least this many.
     pub const MANY_KEY_REPLACEMENTS: u8 = 240;
+}
+
+/// A packet that a shard accepted, and that had nothing to save.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdlePacket {
+    /// It had reports, which had all been saved before. Otherwise it had none, like one that asks for commands.
+    pub is_repeat: bool,
+    /// When it was judged.
+    pub at: WallTime,
+    /// The server that received it.
+    pub via: ServerId,
 }
 
 /// A packet or a hello that a shard turned down.

@@ -14,19 +14,22 @@ pub fn explain(summary: &Summary, heard: WallTime, now: WallTime) -> Option<&'st
     if summary.revoked {
         return None;
     }
-    let when = |it: Option<(WallTime, _)>| it.map(|(at, _)| at);
+    let idle = |is_repeat| {
+        let packet = summary.last_idle_packet?;
+        (packet.is_repeat == is_repeat).then_some(packet.at)
+    };
     // Of two in one millisecond, the later in this list wins.
     let signs = [
         (
-            when(summary.last_welcome),
+            summary.last_welcome.map(|(at, _)| at),
             "a hello has been accepted since, and no report has followed. Is something dropping the group's replies?",
         ),
         (
-            when(summary.last_poll),
+            idle(false),
             "it has been in touch since, but no report has come. It may be parked, or something may drop its larger packets",
         ),
         (
-            when(summary.last_repeat),
+            idle(true),
             "it has since sent reports that were saved already. Is something dropping the group's acks?",
         ),
         (
@@ -65,15 +68,24 @@ mod tests {
 
     #[test]
     fn the_latest_sign_explains_a_silence_and_a_straggler_explains_nothing() {
+        let idle = |is_repeat, at| json!({"is_repeat": is_repeat, "at": at, "via": 1});
         let refusal = json!({"why": "expired", "at": 8000, "via": 1});
         for (now_ms, known, words) in [
-            (9000, json!({"last_repeat": [300, 1]}), "no remark"),
-            (90_000, json!({"last_repeat": [300, 1]}), "nothing is known"),
+            (
+                9000,
+                json!({"last_idle_packet": idle(true, 300)}),
+                "no remark",
+            ),
+            (
+                90_000,
+                json!({"last_idle_packet": idle(true, 300)}),
+                "nothing is known",
+            ),
             (90_000, json!({"has_a_gateway": true}), "its gateway"),
             (90_000, json!({"revoked": true}), "no remark"),
             (
                 9000,
-                json!({"last_refusal": refusal, "last_repeat": [7000, 1]}),
+                json!({"last_refusal": refusal, "last_idle_packet": idle(true, 7000)}),
                 "refused",
             ),
             (
@@ -83,7 +95,7 @@ mod tests {
             ),
             (
                 9000,
-                json!({"last_poll": [8600, 1], "last_welcome": [8500, 1]}),
+                json!({"last_idle_packet": idle(false, 8600), "last_welcome": [8500, 1]}),
                 "parked",
             ),
         ] {

@@ -173,9 +173,13 @@ impl VehicleStatus {
         });
         let gateway = (summary.has_a_gateway)
             .then(|| "one writes for it, and must fetch its commands".into());
-        let [welcome, repeat, poll] =
-            [summary.last_welcome, summary.last_repeat, summary.last_poll]
-                .map(|it| it.map(|(at, via)| self.when_and_where(at, via)));
+        let welcome = (summary.last_welcome).map(|(at, via)| self.when_and_where(at, via));
+        let [repeat, poll] = [true, false].map(|is_repeat| {
+            let idle = summary
+                .last_idle_packet
+                .filter(|it| it.is_repeat == is_repeat)?;
+            Some(self.when_and_where(idle.at, idle.via))
+        });
         let refusal = summary.last_refusal.map_or("none known".into(), |it| {
             let when = self.when_and_where(it.at, it.via);
             format!("{when}: {}", explain(it.why, summary))

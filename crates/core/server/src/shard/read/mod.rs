@@ -62,8 +62,7 @@ const MAX_CATCHING_UP_PER_TURN: usize = 2;
 pub(crate) struct Recalled {
     pub refusal: Option<crate::Refused>,
     pub welcome: Option<(keys::WallTime, ServerId)>,
-    pub repeat: Option<(keys::WallTime, ServerId)>,
-    pub poll: Option<(keys::WallTime, ServerId)>,
+    pub idle_packet: Option<crate::IdlePacket>,
 }
 
 #[derive(Clone, Copy)]

@@ -163,8 +163,7 @@ impl Reads {
                 let summary = index.session(id).map(|session| Summary {
                     last_refusal: read.recalled.refusal,
                     last_welcome: read.recalled.welcome,
-                    last_repeat: read.recalled.repeat,
-                    last_poll: read.recalled.poll,
+                    last_idle_packet: read.recalled.idle_packet,
                     has_a_gateway: (cx.directory().signed.credentials)
                         .has_a_gateway_for(id, session.public_key),
                     ..feed.state.summary(id, &session, index.name(id))

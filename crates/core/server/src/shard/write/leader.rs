@@ -482,8 +482,12 @@ impl Leader {
             });
         }
         if new == 0 && already_saved.is_some() {
-            let (is_empty, via) = (packet.reports.0.is_empty(), requester.origin.server);
-            (self.refusals).note_nothing_new(id, is_empty, via, view.date);
+            let idle = crate::IdlePacket {
+                is_repeat: !packet.reports.0.is_empty(),
+                at: view.date,
+                via: requester.origin.server,
+            };
+            self.refusals.note_idle(id, idle);
         }
         if is_opening || saves {
             self.change(id, session);

@@ -1,4 +1,4 @@
-//! The last thing that a leader refused each session, and its last packets that saved nothing, for an operator who asks why a vehicle is silent.
+//! The last thing that a leader refused each session, its last welcome and its last idle packet, for an operator who asks why a vehicle is silent.
 //!
 //! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
 //! session's entry gives way to that of any other that shares its slot.
@@ -9,7 +9,7 @@ use directory::ServerId;
 use keys::WallTime;
 use wire::SessionId;
 
-use crate::{Dropped, Refused, shard::read::Recalled};
+use crate::{Dropped, IdlePacket, Refused, shard::read::Recalled};
 
 /// About as many as a shard of the full fleet has sessions: 96 KiB for each kind, taken only at its first use.
 const SLOTS: usize = 4096;
@@ -23,8 +23,7 @@ pub(crate) struct Refusals {
     refusals: Slots<Refused>,
     /// Apart, so that a fleet's handshakes push out no refusal.
     welcomes: Slots<(WallTime, ServerId)>,
-    repeats: Slots<(WallTime, ServerId)>,
-    polls: Slots<(WallTime, ServerId)>,
+    idle_packets: Slots<IdlePacket>,
 }
 
 impl Refusals {
@@ -40,25 +39,15 @@ impl Refusals {
         self.welcomes.put(session, (at, via));
     }
 
-    pub fn note_nothing_new(
-        &mut self,
-        session: SessionId,
-        is_empty: bool,
-        via: ServerId,
-        at: WallTime,
-    ) {
-        match is_empty {
-            true => self.polls.put(session, (at, via)),
-            false => self.repeats.put(session, (at, via)),
-        }
+    pub fn note_idle(&mut self, session: SessionId, packet: IdlePacket) {
+        self.idle_packets.put(session, packet);
     }
 
     pub fn last(&self, session: SessionId) -> Recalled {
         Recalled {
             refusal: self.refusals.get(session),
             welcome: self.welcomes.get(session),
-            repeat: self.repeats.get(session),
-            poll: self.polls.get(session),
+            idle_packet: self.idle_packets.get(session),
         }
     }
 
