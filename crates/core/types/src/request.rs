@@ -244,6 +244,9 @@ pub enum Request {
     PublishAddresses(
         #[serde(serialize_with = "directory::since_v4::variant")] Box<Signed<directory::Published>>,
     ),
+    /// Like [`Query::Roots`], for a reader that reaches no root but these. While the control group is down, their word will
+    /// do, so the answer may lack a new root in another region.
+    RootsBeside(Vec<ShardId>),
 }
 
 /// What a [`Request`] gives if it is not refused.

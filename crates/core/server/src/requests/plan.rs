@@ -146,6 +146,15 @@ fn plan_as_listed(
                 .collect::<Result<_, _>>()?;
             Ok((Call::Register(RegistrationStep::Reserve(vehicles)), logs))
         }
+        Request::RootsBeside(reached) => {
+            let mut logs = BTreeSet::from_iter(reached.into_iter().map(LogId::Shard));
+            // Some log must vouch for the answer.
+            if logs.iter().all(|it| layout.is_yet_to_begin_again(*it)) {
+                logs.extend(layout.roots().map(LogId::Shard));
+            }
+            logs.insert(LogId::Control);
+            Ok((Call::Query(Query::Roots), logs))
+        }
         Request::CheckNames(vehicles) => {
             let named = vehicles.iter().map(|it| (it.0, &it.1));
             check_among(named)?;
@@ -480,7 +489,7 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         | Request::Credentials(_)
         | Request::Finalise(_)
         | Request::Status => true,
-        Request::Query(_) => gossip.may_serve_data(),
+        Request::Query(_) | Request::RootsBeside(_) => gossip.may_serve_data(),
         _ => gossip.may_take_commands(),
     };
     is_current.then_some(()).ok_or(Refusal::NotCurrent)

@@ -11,9 +11,19 @@ use wire::{Prefix, SessionId, ShardId};
 
 use super::{caller::Caller, failure::Failure, scopes};
 
-/// Every root that the group has, even if this server has not heard of it.
+/// Every root of the group that the caller reaches, even if this server has not heard of it. A reader of part of the fleet
+/// needs no other part to be up.
 pub async fn roots(caller: &Caller) -> Result<Vec<ShardId>, Failure> {
-    caller.ask(Request::Query(Query::Roots)).await
+    let (scope, directory) = (&caller.holder.scope, caller.directory()?);
+    let layout = &directory.layout;
+    let mut reached = Vec::from_iter(layout.roots());
+    // Otherwise its own list shows that this server is behind.
+    let are_all_listed = (scope.sessions().iter()).all(|it| reached.contains(&it.prefix().root()));
+    if !scope.is_partial() || !are_all_listed {
+        return caller.ask(Request::Query(Query::Roots)).await;
+    }
+    reached.retain(|it| scopes::leads_to(scope, *it, layout));
+    caller.ask(Request::RootsBeside(reached)).await
 }
 
 /// Each session's shard, in order. A session is refused for good only if the group has no such prefix.
