@@ -1273,7 +1273,7 @@ components:
               error: { type: string }
         next: { type: array, items: { type: string }, description: Only in the feed. }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
-    KeptFrom: { type: integer, format: int64, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased." }
+    KeptFrom: { type: integer, format: int64, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased, or are earlier than the caller's credentials reach." }
     PerhapsIncomplete:
       type: boolean
       description: |
@@ -1304,12 +1304,12 @@ components:
         unconfirmed_after_ms: { $ref: "#/components/schemas/UnconfirmedAfter" }
         latest: { $ref: "#/components/schemas/Report" }
         missing:
-          description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.
-          enum: [expired, erased, lost, unavailable]
+          description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again. Only a reader that is limited to later reports is told `withheld`.
+          enum: [expired, erased, lost, unavailable, withheld]
         newest: { $ref: "#/components/schemas/Report", description: "An urgent report that was made after `latest`, and has overtaken it. If there is none, `latest` is the newest." }
         newest_missing:
           description: Why `newest` is not given, if there is one.
-          enum: [expired, erased, lost, unavailable]
+          enum: [expired, erased, lost, unavailable, withheld]
     RunningHash: { type: string, pattern: "^[0-9a-f]{32}$", description: "Zeros at first. Then the first 16 bytes of the SHA-256 of the last one and the next report." }
     Outcomes:
       type: array

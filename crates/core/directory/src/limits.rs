@@ -24,6 +24,10 @@ pub struct Limits {
     /// What an issuer may give.
     #[serde(with = "since_v4_1", skip_serializing_if = "since_v4_1::is_left_out")]
     pub issues: Option<Issues>,
+    /// It reaches only the reports that were received from this date on. Servers go by the sequence numbers that the
+    /// date stood for at its issue, which its certificate lists.
+    #[serde(with = "since_v4_1", skip_serializing_if = "since_v4_1::is_left_out")]
+    pub since: Option<WallTime>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -110,4 +110,6 @@ pub enum Missing {
     Lost,
     /// It is in the archive, which could not be read just now.
     Unavailable,
+    /// It is from before the caller's credentials begin. Only the server that was called says so, and never to another.
+    Withheld,
 }

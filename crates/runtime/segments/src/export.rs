@@ -4,7 +4,7 @@
 use std::{io::Write, sync::Arc};
 
 use parquet::{
-    basic::Encoding,
+    basic::{Compression, Encoding, ZstdLevel},
     data_type::{BoolType, ByteArray, ByteArrayType, DataType, Int64Type},
     errors::Result,
     file::{
@@ -31,6 +31,9 @@ const ROW_GROUP_ROWS: usize = 122_880;
 /// Long payloads end a row group sooner.
 const ROW_GROUP_PAYLOAD_BYTES: usize = 32 << 20;
 
+/// The fastest, since one thread compresses all that every shard's reader fetches.
+const ZSTD_LEVEL: i32 = 1;
+
 pub struct Export<W: Write + Send> {
     parquet: SerializedFileWriter<W>,
     sessions: Vec<ByteArray>,
@@ -46,8 +49,18 @@ pub struct Export<W: Write + Send> {
 }
 
 impl<W: Write + Send> Export<W> {
+    /// Its pages are compressed with zstd.
     pub fn new(out: W) -> Result<Self> {
+        Self::with(out, Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL)?))
+    }
+
+    pub fn uncompressed(out: W) -> Result<Self> {
+        Self::with(out, Compression::UNCOMPRESSED)
+    }
+
+    fn with(out: W, compression: Compression) -> Result<Self> {
         let properties = WriterProperties::builder()
+            .set_compression(compression)
             .set_dictionary_enabled(false)
             .set_column_encoding("session".into(), Encoding::DELTA_BYTE_ARRAY)
             .set_column_encoding("name".into(), Encoding::DELTA_BYTE_ARRAY)

@@ -265,6 +265,17 @@ impl Client {
         Ok(found.map(|vehicle| vehicle.session))
     }
 
+    /// Whether a vehicle has been registered under that very name. [`find`](Self::find) may go by a hash alone.
+    pub fn is_registered(&self, name: &types::Name) -> Result<bool, Error> {
+        let request = || self.request(Method::GET, &format!("vehicles/{name}"));
+        match self.read((QueryKind::Session, None), request, from_json) {
+            Ok(Some(Vehicle { registered, .. })) => Ok(registered),
+            Ok(None) => Ok(false),
+            Err(Error::Refused(Refusal::AmbiguousName(_))) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
     /// The session of the vehicle that has `word` as its session id or its name. A name may be 16 hex digits
     /// too, so the form of `word` settles nothing.
     pub fn look_up(&self, word: &str) -> Result<Option<SessionId>, Error> {

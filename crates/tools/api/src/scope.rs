@@ -3,7 +3,10 @@
 //! Such a certificate is for `NAME.ROLE.limited.wrenfield`. Release 0.1.0 knows no role `limited`, so it refuses
 //! the certificate and never takes it for one without limits. The limits themselves are URIs among its other names.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD as BASE64};
 use directory::{Identity, Layout, Limits};
@@ -16,6 +19,8 @@ const LIMITED_SUFFIX: &str = ".limited.wrenfield";
 const ISSUED_SUFFIX: &str = ".issued.wrenfield";
 const LIMITS_URI: &str = "wrenfield:limits:";
 const VEHICLES_URI: &str = "wrenfield:vehicles:";
+/// Earlier releases refuse a certificate that has this third URI, as they do one whose limits have a date.
+const FIRST_REPORTS_URI: &str = "wrenfield:first-reports:";
 /// A DNS name and not a URI, since earlier releases pass over a name that they do not know. It takes no limit away.
 const WIDER_LIST_SUFFIX: &str = ".wider-list.wrenfield";
 /// A cursor outlasts this many new certificates that each take vehicles away.
@@ -27,6 +32,8 @@ pub struct Scope {
     limits: Limits,
     /// In order. It counts only if `limits.vehicles` is set.
     sessions: Arc<[SessionId]>,
+    /// For each of those, the lowest sequence number that it reaches. It is empty unless `limits.since` is set.
+    first_reports: Arc<[u64]>,
     /// The [id](Self::list_id) of that list, and then those of earlier ones that have all its vehicles.
     lists: Vec<u64>,
 }
@@ -35,24 +42,54 @@ impl Scope {
     /// These take 53 kB of a certificate, and TLS libraries take at most 64 KiB.
     pub const MAX_VEHICLES: usize = 5000;
 
+    /// With a sequence number for each, half as many fit.
+    pub const MAX_DATED_VEHICLES: usize = Self::MAX_VEHICLES / 2;
+
     /// One with these limits, which reaches only `sessions` if they are given.
     pub fn new(limits: Limits, sessions: Option<BTreeSet<SessionId>>) -> Self {
         let vehicles = sessions.as_ref().map(|it| it.len() as u32);
-        let id_of = |sessions: &BTreeSet<SessionId>| {
-            let hash = blake3::hash(&bytes_of(sessions));
-            u64::from_be_bytes(hash.as_bytes().as_chunks().0[0]).max(1)
-        };
+        let id_of = |sessions: &BTreeSet<SessionId>| list_id_of(sessions.iter().map(|it| it.0));
         Self {
             lists: sessions.iter().map(id_of).collect(),
-            limits: Limits { vehicles, ..limits },
+            limits: Limits {
+                vehicles,
+                since: None,
+                ..limits
+            },
             sessions: sessions.into_iter().flatten().collect(),
+            first_reports: Arc::default(),
         }
     }
 
-    /// Lets it go on from the cursors that `earlier` could, if it has no vehicle which that lacks.
+    /// One that reaches only these sessions, each from the report that was its first since `date`.
+    pub fn since(limits: Limits, date: WallTime, firsts: &BTreeMap<SessionId, u64>) -> Self {
+        let mut scope = Self::new(limits, Some(firsts.keys().copied().collect()));
+        scope.lists = vec![list_id_of(firsts.iter().flat_map(|(it, seq)| [it.0, *seq]))];
+        scope.limits.since = Some(date);
+        scope.first_reports = firsts.values().copied().collect();
+        scope
+    }
+
+    /// The lowest sequence number that it reaches of a session, if it reaches that at all.
+    pub fn first_report(&self, session: SessionId) -> u64 {
+        if self.first_reports.is_empty() {
+            return 0;
+        }
+        (self.sessions.binary_search(&session)).map_or(0, |it| self.first_reports[it])
+    }
+
+    /// Its list of vehicles, in order. That is empty if it has none.
+    pub fn sessions(&self) -> &[SessionId] {
+        &self.sessions
+    }
+
+    /// Lets it go on from the cursors that `earlier` could, if it has no vehicle or report which that lacks.
     #[must_use]
     pub fn succeeding(mut self, earlier: &Self) -> Self {
-        let had = |it: &SessionId| earlier.sessions.binary_search(it).is_ok();
+        let had = |it: &SessionId| {
+            earlier.sessions.binary_search(it).is_ok()
+                && earlier.first_report(*it) <= self.first_report(*it)
+        };
         if let [own] = self.lists[..]
             && self.sessions.iter().all(had)
         {
@@ -141,8 +178,12 @@ impl Scope {
         let limits = serde_json::to_vec(&self.limits).expect("every field has a JSON form");
         let mut uris = vec![format!("{LIMITS_URI}{}", BASE64.encode(limits))];
         if self.limits.vehicles.is_some() {
-            let sessions = bytes_of(self.sessions.iter());
+            let sessions = bytes_of(self.sessions.iter().map(|it| it.0));
             uris.push(format!("{VEHICLES_URI}{}", BASE64.encode(sessions)));
+        }
+        if self.limits.since.is_some() {
+            let firsts = bytes_of(self.first_reports.iter().copied());
+            uris.push(format!("{FIRST_REPORTS_URI}{}", BASE64.encode(firsts)));
         }
         let name = match name.split_once('.') {
             Some((own, issuer)) => format!("{own}.{role}.{}", Self::names_issued_by(issuer)),
@@ -170,21 +211,34 @@ impl Scope {
         let decode = |uri: &str, kind| BASE64.decode(uri.strip_prefix(kind)?).ok();
         let (limits, rest) = uris.split_first()?;
         let limits: Limits = serde_json::from_slice(&decode(limits, LIMITS_URI)?).ok()?;
-        let sessions = match (limits.vehicles, rest) {
-            (None, []) => None,
-            (Some(_), [sessions]) => {
-                let bytes = decode(sessions, VEHICLES_URI)?;
-                let ids = bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes);
-                Some(ids.map(SessionId).collect())
+        let numbers = |uri, kind| {
+            let bytes = decode(uri, kind)?;
+            Some(Vec::from_iter(
+                bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes),
+            ))
+        };
+        let sessions = |uri| Some(numbers(uri, VEHICLES_URI)?.into_iter().map(SessionId));
+        let scope = match (limits.vehicles, limits.since, rest) {
+            (None, None, []) => Self::new(limits, None),
+            (Some(_), None, [list]) => Self::new(limits, Some(sessions(list)?.collect())),
+            (Some(_), Some(date), [list, firsts]) => {
+                let (list, firsts) = (sessions(list)?, numbers(firsts, FIRST_REPORTS_URI)?);
+                (list.len() == firsts.len())
+                    .then(|| Self::since(limits, date, &list.zip(firsts).collect()))?
             }
             _ => return None,
         };
-        Some((identity, Self::new(limits, sessions)))
+        Some((identity, scope))
     }
 }
 
-fn bytes_of<'a>(sessions: impl IntoIterator<Item = &'a SessionId>) -> Vec<u8> {
-    Vec::from_iter(sessions.into_iter().flat_map(|it| it.0.to_be_bytes()))
+fn bytes_of(numbers: impl Iterator<Item = u64>) -> Vec<u8> {
+    Vec::from_iter(numbers.flat_map(u64::to_be_bytes))
+}
+
+fn list_id_of(numbers: impl Iterator<Item = u64>) -> u64 {
+    let hash = blake3::hash(&bytes_of(numbers));
+    u64::from_be_bytes(hash.as_bytes().as_chunks().0[0]).max(1)
 }
 
 #[cfg(test)]
@@ -207,6 +261,43 @@ mod tests {
         assert_eq!(within(of(&[4]).succeeding(&one)), [false; 3]);
         assert_eq!(within(Scope::default().succeeding(&one)), [false; 3]);
         assert!(one.is_within(Scope::default().list_id()));
+    }
+
+    fn from_report(first: u64) -> Scope {
+        let firsts = [(SessionId(7), first), (SessionId(8), 0)].into();
+        Scope::since(Limits::default(), WallTime(1), &firsts)
+    }
+
+    #[test]
+    fn a_dated_scope_is_within_only_those_that_began_no_later() {
+        let whole = Scope::new(Limits::default(), Some([7, 8].map(SessionId).into()));
+        let follows =
+            |new: &Scope, old: &Scope| new.clone().succeeding(old).is_within(old.list_id());
+        let [early, late] = [5, 9].map(from_report);
+
+        assert!(follows(&late, &early) && follows(&early, &early) && follows(&early, &whole));
+        assert!(!follows(&early, &late) && !follows(&whole, &early));
+    }
+
+    #[test]
+    fn a_dated_certificate_is_understood_whole_or_not_at_all() {
+        let (reader, scope) = (Identity::Reader("buyer".into()), from_report(5));
+        let (name, uris) = scope.names_for(&reader);
+        let [limits, vehicles, firsts] = [0, 1, 2].map(|it| &*uris[it]);
+        let undated = Scope::new(Limits::default(), Some([].into()))
+            .names_for(&reader)
+            .1;
+        let too_few = format!("{FIRST_REPORTS_URI}{}", BASE64.encode([0; 8]));
+
+        let read = Scope::read(&name, &[limits, vehicles, firsts]).unwrap().1;
+        assert_eq!((read.first_report(SessionId(7)), read), (5, scope));
+        for uris in [
+            &[limits, vehicles][..],
+            &[limits, vehicles, &too_few],
+            &[&undated[0], vehicles, firsts],
+        ] {
+            assert_eq!(Scope::read(&name, uris), None, "{uris:?}");
+        }
     }
 
     #[test]

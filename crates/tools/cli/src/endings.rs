@@ -10,7 +10,7 @@ use authority::EndingList;
 use directory::{GroupVersion, Layout, LogId, Phase};
 use wire::{SessionId, ShardId};
 
-use crate::{group::Group, text};
+use crate::{group::Group, text, vehicle_list::at_once};
 
 /// Adds what the group has ended of `sessions`, and returns the file if it has. With an archive, its backups are enough.
 pub fn note(group: &mut Group, sessions: &BTreeSet<SessionId>) -> anyhow::Result<Option<PathBuf>> {
@@ -21,10 +21,8 @@ pub fn note(group: &mut Group, sessions: &BTreeSet<SessionId>) -> anyhow::Result
     if seen.group_version < GroupVersion::V4 {
         return Ok(None);
     }
-    let endings = sessions
-        .iter()
-        .map(|&it| group.ask(|server| server.ending_of(it)));
-    let added = (endings.collect::<Result<Vec<_>, _>>())
+    let ending_of = |group: &mut Group, it: &&SessionId| group.ask(|server| server.ending_of(**it));
+    let added = at_once(group, &Vec::from_iter(sessions), ending_of)
         .and_then(|it| Ok(list.add(&Entry::sign_all(&it, &signer)?)?));
     match added {
         Err(error) if sessions.iter().any(|it| lacks_a_store(&seen, *it)) => anyhow::bail!(

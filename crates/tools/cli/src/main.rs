@@ -16,6 +16,7 @@ mod earlier_versions;
 mod endings;
 mod escape;
 mod group;
+mod handover;
 mod harm;
 mod late_endings;
 mod local;
@@ -43,6 +44,7 @@ mod text;
 mod times;
 mod unconfirmed;
 mod unfinished_replacement;
+mod vehicle_list;
 mod vehicle_status;
 mod waiting;
 

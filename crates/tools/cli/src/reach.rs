@@ -1,16 +1,20 @@
 //! The vehicles that a limited reader's cursors were moved for. They have passed over all others' reports in the same
 //! shards, so they cannot serve a vehicle that the reader is given later.
 
-use std::{collections::BTreeSet, fmt, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, iter,
+};
 
 use api::Scope;
 use wire::{Prefix, SessionId};
 
 const WORD: &str = "vehicles";
 
-/// Saved beside the cursors, like `vehicles 0002970b1897af0a 0003e1f00c5d2b47`.
+/// Saved beside the cursors, like `vehicles 0002970b1897af0a 0003e1f00c5d2b47@120`. A number after a session is its
+/// first report that was within reach.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Reach(BTreeSet<SessionId>);
+pub struct Reach(BTreeMap<SessionId, u64>);
 
 impl Reach {
     /// For a run that reads `prefixes` with `scope`. `None` if it passes over no vehicle.
@@ -20,16 +24,16 @@ impl Reach {
         earlier: &[Self],
     ) -> Option<Self> {
         scope.limits().vehicles?;
-        let mut all = BTreeSet::new();
+        let mut all = BTreeMap::new();
         for prefix in prefixes {
-            all.extend(sessions_under(prefix, scope));
+            all.extend(sessions_under(prefix, scope).map(|it| (it, scope.first_report(it))));
             // Its cursors do not move in this run, so they keep their meaning.
             if sessions_under(prefix, scope).next().is_none() {
                 all.extend(
                     earlier
                         .iter()
                         .flat_map(|it| &it.0)
-                        .filter(|it| it.prefix() == prefix),
+                        .filter(|it| it.0.prefix() == prefix),
                 );
             }
         }
@@ -39,31 +43,37 @@ impl Reach {
     /// `None` if the line is of another kind.
     pub fn parse(line: &str) -> Option<anyhow::Result<Self>> {
         let sessions = line.strip_prefix(WORD)?.split_whitespace();
-        let sessions: anyhow::Result<_> = sessions.map(|it| Ok(it.parse::<SessionId>()?)).collect();
-        Some(sessions.map(Self))
+        let parse = |word: &str| {
+            let (session, first) = word.split_once('@').unwrap_or((word, "0"));
+            anyhow::Ok((session.parse::<SessionId>()?, first.parse::<u64>()?))
+        };
+        Some(sessions.map(parse).collect::<Result<_, _>>().map(Self))
     }
 
     /// `None` if it has no vehicle there.
     pub fn under(&self, prefixes: &BTreeSet<Prefix>) -> Option<Self> {
         let mut sessions = self.0.clone();
-        sessions.retain(|it| prefixes.contains(&it.prefix()));
+        sessions.retain(|it, _| prefixes.contains(&it.prefix()));
         (!sessions.is_empty()).then_some(Self(sessions))
     }
 
     /// Whether `scope` reaches a vehicle whose reports the cursors have passed over.
     pub fn is_widened_by(&self, scope: &Scope) -> bool {
-        let prefixes = BTreeSet::from_iter(self.0.iter().map(|it| it.prefix()));
+        let prefixes = BTreeSet::from_iter(self.0.keys().map(|it| it.prefix()));
         let mut reached = prefixes
             .into_iter()
             .flat_map(|it| sessions_under(it, scope));
-        reached.any(|it| !self.0.contains(&it))
+        reached.any(|it| (self.0.get(&it)).is_none_or(|first| scope.first_report(it) < *first))
     }
 }
 
 impl fmt::Display for Reach {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(WORD)?;
-        self.0.iter().try_for_each(|it| write!(f, " {it}"))
+        self.0.iter().try_for_each(|(session, first)| match first {
+            0 => write!(f, " {session}"),
+            _ => write!(f, " {session}@{first}"),
+        })
     }
 }
 

@@ -45,6 +45,13 @@ pub fn warn_of_a_loss_until(end: WallTime) {
     );
 }
 
+pub fn warn_of_alarms() {
+    eprintln!(
+        "warning: some vehicles say that the group has lost reports, so theirs are perhaps incomplete; \
+         `wrenfield vehicles --flagged` lists them"
+    );
+}
+
 /// For a read that reaches a blackout which `began` then, and for which no vehicle has vouched.
 pub fn note_a_blackout(began: WallTime) {
     eprintln!("note: {}", describe_a_blackout(began));
@@ -256,12 +263,7 @@ impl Reader {
                 self.note_of_blackout.call_once(|| note_a_blackout(began));
             }
             if page.flagged.as_ref().is_some_and(|it| it.alarms > 0) {
-                self.note_of_alarms.call_once(|| {
-                    eprintln!(
-                        "warning: some vehicles say that the group has lost reports, so theirs are perhaps incomplete; \
-                         `wrenfield vehicles --flagged` lists them"
-                    )
-                });
+                self.note_of_alarms.call_once(warn_of_alarms);
             }
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
             if cursor.wants_oldest() {

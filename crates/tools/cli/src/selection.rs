@@ -73,7 +73,7 @@ impl Saved {
             |prefixes| Vec::from_iter(self.reaches.iter().filter_map(|it| it.under(prefixes)));
         ensure!(
             skip_earlier || !under(&read).iter().any(|it| it.is_widened_by(scope)),
-            "these credentials reach more vehicles than before, and the cursors have passed over their earlier reports. \
+            "these credentials reach more vehicles than before, or go further back, and the cursors have passed over their earlier reports. \
              Run once with --skip-earlier, and then fetch those with `wrenfield query`. Or begin again with new cursors"
         );
         // Cursors that this run leaves alone keep their meaning.

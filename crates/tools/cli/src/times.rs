@@ -32,6 +32,17 @@ pub fn moment(text: &str) -> anyhow::Result<WallTime> {
     Ok(WallTime::from_unix(now.saturating_sub(ago)))
 }
 
+/// A [`moment`] that has passed, so that it can be turned into a sequence number.
+pub fn past(text: &str) -> anyhow::Result<WallTime> {
+    let time = moment(text)?;
+    ensure!(
+        time <= now(),
+        "that time is still to come; run this once it has passed"
+    );
+    ensure!(time.0 >= PLAUSIBLE_MS.start, "that is too long ago");
+    Ok(time)
+}
+
 /// An RFC 3339 time that is still to come, or a span from now. Certificates count in whole seconds.
 pub fn deadline(text: &str) -> anyhow::Result<WallTime> {
     let now = now();

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    sync::Mutex,
     thread,
     time::{Duration, Instant},
 };
@@ -11,7 +12,7 @@ use api::{BackupDelay, Client, Progress, Refusal};
 use directory::CredentialList;
 use wire::SessionId;
 
-use crate::{endings, group::Group};
+use crate::{endings, group::Group, vehicle_list::at_once};
 
 /// Three times the longest rest between a shard's backups.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,6 +43,33 @@ impl FromIterator<SessionId> for Unconfirmed {
 }
 
 impl Unconfirmed {
+    /// Makes `change` to each of `items`, several at a time. If one fails, the list is still given the others.
+    pub fn of_each<T: Sync>(
+        group: &mut Group,
+        items: &[T],
+        some: &str,
+        change: impl Fn(&mut Group, &T, &mut Self) -> anyhow::Result<()> + Sync,
+    ) -> anyhow::Result<Self> {
+        let all = Mutex::new(Self::default());
+        let outcome = at_once(group, items, |group, item| {
+            let mut one = Self::default();
+            let outcome = change(group, item, &mut one);
+            let mut all = all.lock().expect("no holder panics");
+            all.changed.extend(one.changed);
+            all.sessions.extend(one.sessions);
+            outcome
+        });
+        let all = all.into_inner().expect("no holder panics");
+        match outcome {
+            Ok(_) => Ok(all),
+            Err(error) if all.changed.is_empty() => Err(error),
+            Err(error) => {
+                endings::note(group, &all.changed).ok();
+                bail!("{some} are in force, and the rest are not: {error:#}. {REPEAT}")
+            }
+        }
+    }
+
     /// Makes a `call` that changes `session`, and takes it for done once it is in force.
     pub fn call(
         &mut self,
@@ -119,10 +147,14 @@ impl Unconfirmed {
                 bail!("{change} is in force, but is not on record here: {why}. {next_step}")
             }
         };
-        self.sessions.iter().try_for_each(|&session| {
+        let await_one = |group: &mut Group, &session: &SessionId| {
             let delay = || group.ask(|server| self.delay(server, session, is_listed));
             await_store(timeout, delay, change, next_step)
-        })
+        };
+        // The first has the wait, and says so once. A backup that has it is likely to have the others.
+        let mut sessions = self.sessions.iter();
+        sessions.next().map_or(Ok(()), |it| await_one(group, it))?;
+        at_once(group, &Vec::from_iter(sessions.copied()), await_one).map(drop)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use api::{Holder, Identity, Progress};
 use axum::{Extension, Json, response::IntoResponse};
 use directory::Directory;
-use server::{Refusal, Request};
+use server::{Query, Refusal, Request};
 use tokio::{sync::oneshot, time};
 
 use super::{
@@ -13,6 +13,7 @@ use super::{
     answers::Expected,
     audit::Subjects,
     call::{Call, Responder, Snapshot, TIMEOUT},
+    earlier_reports,
     failure::{Failure, Reply, Unavailable},
     shares::Share,
 };
@@ -80,7 +81,17 @@ impl Caller {
         &self,
         request: Request,
     ) -> Result<Result<T, Refusal>, Unavailable> {
-        match self.call(|it| Call::Ask(request, it)).await? {
+        let answer = match request {
+            Request::Query(Query::Reports {
+                session,
+                start,
+                limit,
+            }) if self.holder.scope.first_report(session) > 0 => {
+                earlier_reports::read(self, session, start, limit).await?
+            }
+            _ => self.call(|it| Call::Ask(request, it)).await?,
+        };
+        match answer {
             Ok(answer) => T::from_answer(answer).map(Ok),
             Err(refusal) => Ok(Err(refusal)),
         }

@@ -13,6 +13,7 @@ mod confirmation;
 mod connections;
 mod dated_run;
 mod dials;
+mod earlier_reports;
 mod endings;
 mod failure;
 mod gateways;

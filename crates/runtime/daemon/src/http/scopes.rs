@@ -1,12 +1,12 @@
 //! Holds a caller to its part of the fleet. Every query passes [`check`] on its way into the loop, and every answer passes
-//! [`narrow`] on its way out, so no route can forget either.
+//! [`narrow`] on its way out, so no route can forget either. A session's own pages go by way of [`earlier_reports`].
 
 use api::{PublicDirectory, Scope};
 use directory::{Directory, Layout};
 use server::{Answer, FeedPage, Flagged, Query};
 use wire::{SessionId, ShardId};
 
-use super::failure::Unavailable;
+use super::{earlier_reports, failure::Unavailable};
 
 /// The calls of a reader that reaches only part of the fleet. Others, such as status, speak of any vehicle.
 pub fn is_open_to_partial_readers(route: &str) -> bool {
@@ -84,7 +84,7 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
             history_starts: _,
             kept_from: _,
         }) => {
-            reports.retain(|it| reaches(it.session));
+            reports.retain(|it| reaches(it.session) && it.seq >= scope.first_report(it.session));
             // It stays even if nothing is left in it, as the sign that the reader's other alarms have yet to be counted.
             if let Some(flagged) = flagged {
                 narrow_flags(scope, flagged, layout);
@@ -100,6 +100,7 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
         }
         Answer::Vehicles(page) => {
             page.vehicles.retain(|it| reaches(it.session));
+            (page.vehicles.iter_mut()).for_each(|it| earlier_reports::withhold(scope, it));
             for after in page.next.iter_mut().filter_map(|it| it.after.as_mut()) {
                 *after = skip_others(scope, *after).unwrap_or(*after);
             }

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use api::Registration;
 use authority::{
     Applicant, AtomicFile, Authority, Batch, Delegate, Name, NewKey, Paths, PlanError,
@@ -17,6 +17,7 @@ use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
 use wire::{PublicKey, SessionId};
 
+use super::enrolled_before::Records;
 use super::register::{
     TAKEN_MEANWHILE, check_names_are_free, ensure_none, register_all_that_may_be,
     register_unless_offline,
@@ -70,6 +71,12 @@ pub struct Enroll {
     /// The new file for the fleet's credentials: a line of JSON for each, {name, session, credentials}
     #[arg(long, value_name = "FILE", requires = "csv")]
     out: Option<PathBuf>,
+    /// Pass over the rows of --csv that are enrolled already, and enrol only the new ones
+    // It lets the fleet's whole spreadsheet be given again each month. Off by default, since a new vehicle that was given
+    // an old one's name would be left without credentials. Turn it on when the file is meant to repeat vehicles. See
+    // journal/a-vans-life.md.
+    #[arg(long, requires = "csv", conflicts_with_all = ["replace", "name"])]
+    skip_existing: bool,
     /// Nothing but this folder enrols for the group, not even a copy of it. So a vehicle may report before it is registered
     // It spares a factory that is offline the trip with its ledger. Off by default, since two folders can give two vehicles
     // one session. Turn it on if there is no second folder. See journal/bug-1576-two-ledgers-give-out-one-id.md.
@@ -127,6 +134,10 @@ impl Enroll {
             let latest = group.latest_directory()?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             let batch = || delegate.begin_batch(&directory);
+            let records = Records {
+                ledger: delegate.ledger(),
+                group: Some(group.clone()),
+            };
             let mut blocked = Vec::new();
             let check = |vehicles: &[_]| {
                 check_none_is_given_up(&latest.layout, vehicles)?;
@@ -135,7 +146,7 @@ impl Enroll {
                 blocked = blocked_among(&latest, &at_shards, vehicles);
                 self.check_no_row_is_blocked(&blocked)
             };
-            let enrolled = self.enroll(paths, batch, &directory.layout, check)?;
+            let enrolled = self.enroll((paths, &records), batch, &directory.layout, check)?;
             let blocked = check_none_is_blocked(&blocked);
             let refused = register_all_that_may_be(&mut group, enrolled, Default::default())
                 .context(
@@ -180,6 +191,10 @@ impl Enroll {
         let needs_the_group =
             !self.only_ledger && authority.directory().group_version() >= GroupVersion::V4;
         let is_provisional = Cell::new(needs_the_group && !has_answered);
+        let records = Records {
+            ledger: paths.ledger(),
+            group: (group.as_ref().ok().filter(|_| has_answered).cloned()).or(seen.clone()),
+        };
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
             check_none_is_given_up(&theirs, vehicles)?;
@@ -211,7 +226,7 @@ impl Enroll {
                 .begin_batch_in(&layout)?
                 .provisional(is_provisional.get()))
         };
-        let enrolled = self.enroll(paths, batch, &layout, check)?;
+        let enrolled = self.enroll((paths, &records), batch, &layout, check)?;
         if is_provisional.get() {
             eprintln!(
                 "note: the group could not say that no other vehicle has such a session, so it saves no report before the vehicle is registered"
@@ -358,7 +373,7 @@ impl Enroll {
     /// `check` is given the vehicles before anything is kept.
     fn enroll(
         &self,
-        paths: &Paths,
+        files: (&Paths, &Records),
         begin: impl Fn() -> Result<Batch, authority::Error>,
         layout: &Layout,
         mut check: impl FnMut(&[Registration]) -> anyhow::Result<()>,
@@ -366,20 +381,35 @@ impl Enroll {
         let mut taken = Vec::new();
         loop {
             let outcome =
-                self.try_to_enroll(paths, begin()?.passing_over(&taken), layout, &mut check);
+                self.try_to_enroll(files, begin()?.passing_over(&taken), layout, &mut check);
             match outcome.as_ref().err().and_then(|it| it.downcast_ref()) {
                 Some(api::Refusal::HashTaken { wanted, .. }) if !taken.contains(wanted) => {
                     taken.push(*wanted)
                 }
                 _ if outcome.as_ref().is_err_and(|it| it.is::<Unchecked>()) => {}
-                _ => return outcome,
+                _ => return outcome.map_err(|error| self.advise_skipping(error)),
             }
+        }
+    }
+
+    fn advise_skipping(&self, error: anyhow::Error) -> anyhow::Error {
+        let is_taken = matches!(error.downcast_ref(), Some(authority::Error::NameTaken(_)))
+            || matches!(
+                error.downcast_ref(),
+                Some(api::Refusal::NameTaken { .. } | api::Refusal::SessionTaken(_))
+            );
+        match (is_taken && self.csv.is_some(), self.skip_existing) {
+            (false, _) => error,
+            (true, false) => {
+                anyhow!("{error:#}. To enrol only the file's new rows, give --skip-existing")
+            }
+            (true, true) => anyhow!("{error:#}. The file may have that name twice"),
         }
     }
 
     fn try_to_enroll(
         &self,
-        paths: &Paths,
+        (paths, records): (&Paths, &Records),
         batch: Batch,
         layout: &Layout,
         check: impl FnOnce(&[Registration]) -> anyhow::Result<()>,
@@ -390,7 +420,7 @@ impl Enroll {
             checked: BTreeSet::new(),
         };
         if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
-            return enroll_fleet(self, batch, &mut homes, csv, out, check)
+            return enroll_fleet(self, batch, records, &mut homes, csv, out, check)
                 .context("nobody was enrolled");
         }
         let (name, public_key) = (
@@ -543,6 +573,7 @@ impl Homes<'_> {
 fn enroll_fleet(
     enroll: &Enroll,
     mut batch: Batch,
+    records: &Records,
     homes: &mut Homes,
     csv: &Path,
     out: &Path,
@@ -553,7 +584,9 @@ fn enroll_fleet(
         "{} exists, and may be the only copy of some keys; choose another --out",
         out.display()
     );
-    let applicants = read_csv(enroll, homes, csv)?;
+    let mut applicants = read_csv(enroll, homes, csv)?;
+    let skipped = (enroll.skip_existing).then(|| records.keep_the_new(&mut applicants));
+    let skipped = skipped.transpose()?;
     let mut draft = AtomicFile::of(out)?;
 
     let style =
@@ -577,6 +610,12 @@ fn enroll_fleet(
         count(applicants.len(), "vehicle"),
         out.display()
     );
+    if let Some(rows) = skipped {
+        println!(
+            "passed over {} that had been enrolled before",
+            count(rows, "row")
+        );
+    }
     Ok(registrations)
 }
 

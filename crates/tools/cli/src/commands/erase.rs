@@ -1,8 +1,13 @@
-//! `erase`: destroys one vehicle's reports.
+//! `erase`: destroys vehicles' reports.
 
-use anyhow::{anyhow, ensure};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, ensure};
 use api::commands::CommandStatus;
-use api::{Client, Refusal};
+use api::{Client, Refusal, Summary};
 use authority::{Name, Paths};
 use directory::{Erasure, GroupVersion, ServerId};
 use keys::WallTime;
@@ -12,21 +17,35 @@ use wire::SessionId;
 use crate::{
     consent::Consent,
     group::{Group, Target, is_given_up, unknown_vehicle},
+    handover,
     purging::{destroy, purge},
-    text,
+    text, times,
     unconfirmed::{REPEAT, Unconfirmed},
+    vehicle_list::{self, at_once},
 };
 
 const CHANGE: &str = "the erasure";
+/// The store may have folders that no note leads to, such as an operator's own copy.
+const GONE: &str =
+    "their bytes are gone from the group's servers, and from its folder in the archive";
+const GONE_LATER: &str =
+    "their bytes will be gone within 30 days; to destroy them now, repeat this with --now";
 
-/// Erase all of one vehicle's reports, for good. It says how many, and asks first
+/// Erase a vehicle's reports, or those of a list of vehicles, for good. It says how many, and asks first
 ///
 /// No reader is given them once it returns. Their bytes leave the servers' disks and the archive within 30 days, and
 /// `wrenfield status` shows what is outstanding. The vehicle can go on reporting: to stop that, `revoke` it first.
 #[derive(clap::Args)]
 pub struct Erase {
     /// The name that it was enrolled under, or its session id
-    name: Name,
+    #[arg(required_unless_present = "vehicles")]
+    name: Option<Name>,
+    /// Erase every vehicle in this CSV file. Its header is `name`, and if you like `session`
+    #[arg(long, value_name = "FILE", conflicts_with = "name")]
+    vehicles: Option<PathBuf>,
+    /// Erase only the reports received before this time, like 2027-01-04T16:00:00Z, or this long ago, like 7days
+    #[arg(long, value_name = "WHEN", value_parser = times::past)]
+    until: Option<WallTime>,
     /// Destroy the bytes now, and wait until they are gone, or fail and say where they may be. That writes the history of its shard again
     // It destroys the bytes without the wait of up to 30 days. The gain was not measured. Off by default, since each
     // purge writes all of a shard's history again, so erasures are batched. Turn it on when a deadline is nearer than
@@ -41,7 +60,7 @@ pub struct Erase {
 
 impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let (mut group, name) = (self.target.connect(paths)?, &self.name);
+        let mut group = self.target.connect(paths)?;
         let directory = group.latest_directory()?;
         // A group that is founded from the archive numbers its servers after the former group's.
         if !group
@@ -52,9 +71,27 @@ impl Erase {
         {
             eprintln!(
                 "note: if this group was restored, the former group's folder there may have reports of \
-                 {name}, even if this group knows of none. No erasure reaches that, so delete it, as `restore` said"
+                 {}, even if this group knows of none. No erasure reaches that, so delete it, as `restore` said",
+                self.name.as_ref().map_or("these vehicles", Name::as_str)
             );
         }
+        match &self.vehicles {
+            Some(file) => self.erase_all(group, paths, &directory, file),
+            None => self.erase_one(group, paths, &directory),
+        }
+    }
+
+    fn name(&self) -> &Name {
+        self.name.as_ref().expect("it is required without a list")
+    }
+
+    fn erase_one(
+        &self,
+        mut group: Group,
+        paths: &Paths,
+        directory: &api::PublicDirectory,
+    ) -> anyhow::Result<()> {
+        let name = self.name();
         if let Some(session) = of_a_lost_site(&mut group, paths, name)? {
             return self.erase_in_a_lost_site(&mut group, session);
         }
@@ -87,10 +124,11 @@ impl Erase {
             name.as_session() == Some(session) || summary.name.as_ref().is_none_or(|it| it == name),
             "session {session} is another vehicle's, whose name has the same hash as {name}"
         );
-        let count = summary.reports.saturating_sub(summary.erased);
+        let doomed = Doomed::of(&mut group, (session, &summary), self.until, directory)?;
+        let (count, mail) = (doomed.count, &doomed.mail);
         let reports = text::count(count, "report");
-        let may_have_uncounted = count == 0 && directory.has_lost_a_history();
-        let mail = Mail::of(&mut group, session, directory.group_version)?;
+        let may_have_uncounted = count == 0 && doomed.reaches_lost_histories;
+        let which = self.which_reports();
         let mut harms = Vec::new();
         if may_have_uncounted {
             harms.push(format!(
@@ -99,8 +137,9 @@ impl Erase {
             ));
         } else if count > 0 {
             harms.push(format!(
-                "This destroys {reports} of {name} (session {session}), for good: all that it has saved, less any that have expired."
+                "This destroys {reports} of {name} (session {session}), for good: all that it has saved{which}, less any that have expired."
             ));
+            harms.extend(self.about_lost_histories([&doomed]));
         }
         if let Some(mail) = &mail.doomed {
             harms.push(format!("This destroys {mail} in the mailbox of {name}."));
@@ -109,43 +148,138 @@ impl Erase {
             self.consent.ask(&harms.join(" "))?;
         }
         mail.ensure_no_more(&mut group, session)?;
-        let erase = api::Erase {
-            below: summary.reports,
-            all: true,
-            commands_before_ms: mail.before,
-        };
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
-        let changes = self.hide(&mut group, session, &erase)?;
+        let changes = self.hide(&mut group, session, &doomed.call)?;
         match count {
             0 if may_have_uncounted => {
                 println!("erased whatever was left of the reports of {name}")
             }
-            0 => println!("{name} has no reports that are not erased already"),
+            0 => println!("{name} has no reports{which} that are not erased already"),
             _ => println!("erased {reports} of {name}"),
         }
         if let Some(mail) = &mail.doomed {
             println!("erased {mail} in its mailbox");
+        }
+        if self.until.is_some() {
+            let first = doomed.call.below.max(summary.erased);
+            println!(
+                "its reports from number {first} on stay. {}",
+                handover::STILL_ON_BOARD
+            );
         }
         // An earlier release's bootstrap left them, and so does one from another copy of the folder.
         super::bootstrap::delete_first_checkpoints(paths, directory.group)?;
         if self.now {
             destroy(&mut group, session)?;
             changes.confirm(&mut group, CHANGE, REPEAT)?;
-            // The store may have folders that no note leads to, such as an operator's own copy.
-            println!(
-                "their bytes are gone from the group's servers, and from its folder in the archive"
-            );
+            println!("{GONE}");
         } else if !harms.is_empty() {
-            println!(
-                "their bytes will be gone within 30 days; to destroy them now, repeat this with --now"
-            );
+            println!("{GONE_LATER}");
         }
-        if !summary.revoked {
+        if !summary.revoked && self.until.is_none() {
             println!(
                 "its later reports are still saved; to stop that, run `wrenfield revoke {name}`"
             );
         }
         Ok(())
+    }
+
+    fn erase_all(
+        &self,
+        mut group: Group,
+        paths: &Paths,
+        directory: &api::PublicDirectory,
+        file: &Path,
+    ) -> anyhow::Result<()> {
+        let listed = vehicle_list::read(file, &group, paths).context("nothing was erased")?;
+        let doomed = at_once(&group, &listed, |group, it| {
+            Doomed::of(group, (it.session, &it.summary), self.until, directory)
+                .with_context(|| format!("nothing was erased: {}", it.name))
+        })?;
+        let count: u64 = doomed.iter().map(|it| it.count).sum();
+        let mail: usize = doomed.iter().map(|it| it.mail.counted.len()).sum();
+        let mut what = text::count(count, "report");
+        if mail > 0 {
+            what += &format!(", and {} or held commands,", text::count(mail, "result"));
+        }
+        let what = format!("{what} of {}", text::count(listed.len(), "vehicle"));
+        let does_harm = count > 0 || mail > 0 || doomed.iter().any(|it| it.reaches_lost_histories);
+        if does_harm {
+            let names = Vec::from_iter(listed.iter().map(|it| &it.name));
+            let harm = format!(
+                "This destroys {what}, for good: all that they have saved{}, less any that have expired. They are {}.",
+                self.which_reports(),
+                text::list(&names)
+            );
+            let harms =
+                Vec::from_iter([harm].into_iter().chain(self.about_lost_histories(&doomed)));
+            self.consent.ask(&harms.join(" "))?;
+        }
+        at_once(&group, &doomed, |group, it| {
+            (it.mail.ensure_no_more(group, it.session))
+                .with_context(|| format!("session {}", it.session))
+        })?;
+        let changes = Unconfirmed::of_each(
+            &mut group,
+            &doomed,
+            "some erasures",
+            |group, it, changes| {
+                group.finish(|server| {
+                    changes.call(server, it.session, |to| to.erase_as(it.session, &it.call))
+                })
+            },
+        )?;
+        self.confirm_unless_now(&changes, &mut group)?;
+        println!("erased {what}");
+        if self.until.is_some() {
+            println!("their later reports stay. {}", handover::STILL_ON_BOARD);
+        }
+        super::bootstrap::delete_first_checkpoints(paths, directory.group)?;
+        if self.now {
+            let layout = group.latest_directory()?.layout;
+            let by_shard = doomed
+                .iter()
+                .map(|it| (layout.shard_of(it.session), it.session));
+            let one_a_shard = Vec::from_iter(BTreeMap::from_iter(by_shard).into_values());
+            let purge_for =
+                |group: &mut Group, it: &SessionId| purge(group, |server| server.purge(*it));
+            // One purge serves a whole shard. But the rest may have reports in other ancestors of it, so they are asked too.
+            at_once(&group, &one_a_shard, purge_for)?;
+            at_once(&group, &doomed, |group, it| purge_for(group, &it.session))?;
+            for session in one_a_shard {
+                destroy(&mut group, session)?;
+            }
+            changes.confirm(&mut group, CHANGE, REPEAT)?;
+            println!("{GONE}");
+        } else if does_harm {
+            println!("{GONE_LATER}");
+        }
+        if self.until.is_none() && listed.iter().any(|it| !it.summary.revoked) {
+            println!(
+                "later reports are still saved; to stop that, run `wrenfield revoke --vehicles {}`",
+                file.display()
+            );
+        }
+        Ok(())
+    }
+
+    fn which_reports(&self) -> String {
+        (self.until).map_or(String::new(), |it| format!(" before {}", times::date(it)))
+    }
+
+    /// Without --until, nobody would expect those reports to stay.
+    fn about_lost_histories<'a>(
+        &self,
+        doomed: impl IntoIterator<Item = &'a Doomed>,
+    ) -> Option<String> {
+        let mut doomed = doomed.into_iter();
+        let is_news = (self.until.is_some() || self.vehicles.is_some())
+            && doomed.any(|it| it.reaches_lost_histories);
+        is_news.then(|| {
+            "Where that is all of a vehicle's reports, it also destroys any that a restore or an unsafe recovery has left \
+             in the archive, whatever their dates."
+                .into()
+        })
     }
 
     /// A purge must not wait for the store. So with --now, the caller confirms the erasure after that.
@@ -157,11 +291,27 @@ impl Erase {
     ) -> anyhow::Result<Unconfirmed> {
         let mut changes = Unconfirmed::default();
         group.finish(|server| changes.call(server, session, |it| it.erase_as(session, erase)))?;
+        self.confirm_unless_now(&changes, group)?;
+        Ok(changes)
+    }
+
+    fn confirm_unless_now(&self, changes: &Unconfirmed, group: &mut Group) -> anyhow::Result<()> {
         match self.now {
             true => changes.warn_if_slow(group, CHANGE, "Its purge goes on meanwhile"),
             false => changes.confirm(group, CHANGE, REPEAT)?,
         }
-        Ok(changes)
+        Ok(())
+    }
+
+    /// For a vehicle whose reports the group cannot count.
+    fn ensure_all_are_meant(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.until.is_none(),
+            "the group has lost the reports of {}, so it cannot tell which came before that time. Nothing was erased. \
+             Without --until, this erases whatever is left of them",
+            self.name()
+        );
+        Ok(())
     }
 
     /// A shard whose log was lost or taken back may have forgotten a vehicle whose reports are in its parent, or in the store.
@@ -172,7 +322,8 @@ impl Erase {
         below: u64,
         why: &str,
     ) -> anyhow::Result<()> {
-        let name = &self.name;
+        self.ensure_all_are_meant()?;
+        let name = self.name();
         self.consent.ask(&format!(
             "This destroys whatever is left of the reports of {name} (session {session}), {why}."
         ))?;
@@ -192,7 +343,8 @@ impl Erase {
 
     /// No shard has its prefix, so the group answers only once the bytes are gone.
     fn erase_in_a_lost_site(&self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
-        let name = &self.name;
+        self.ensure_all_are_meant()?;
+        let name = self.name();
         self.consent.ask(&format!(
             "This destroys whatever the archive has of the reports of {name} (session {session}), whose site a restore \
              or an unsafe recovery has lost. It does so now, and waits for that."
@@ -222,6 +374,41 @@ impl Erase {
     }
 }
 
+/// What an erasure would take from a vehicle that the group knows.
+struct Doomed {
+    session: SessionId,
+    call: api::Erase,
+    /// Of its reports that are not erased already.
+    count: u64,
+    mail: Mail,
+    /// The group takes an erasure of every report to mean those of other histories too.
+    reaches_lost_histories: bool,
+}
+
+impl Doomed {
+    fn of(
+        group: &mut Group,
+        (session, summary): (SessionId, &Summary),
+        until: Option<WallTime>,
+        directory: &api::PublicDirectory,
+    ) -> anyhow::Result<Self> {
+        let below = until.map(|it| handover::first_report_since(group, session, it));
+        let below = below.transpose()?.unwrap_or(summary.reports);
+        let mail = Mail::of(group, session, until, directory.group_version)?;
+        Ok(Self {
+            session,
+            call: api::Erase {
+                below,
+                all: until.is_none(),
+                commands_before_ms: mail.before,
+            },
+            count: below.saturating_sub(summary.erased),
+            mail,
+            reaches_lost_histories: below >= summary.reports && directory.has_lost_a_history(),
+        })
+    }
+}
+
 /// What an erasure would take from a vehicle's mailbox.
 #[derive(Default)]
 struct Mail {
@@ -233,8 +420,14 @@ struct Mail {
 }
 
 impl Mail {
-    fn of(group: &mut Group, session: SessionId, version: GroupVersion) -> anyhow::Result<Self> {
-        let commands = Self::erasable(group, session)?;
+    fn of(
+        group: &mut Group,
+        session: SessionId,
+        until: Option<WallTime>,
+        version: GroupVersion,
+    ) -> anyhow::Result<Self> {
+        let mut commands = Self::erasable(group, session)?;
+        commands.retain(|it| until.is_none_or(|until| it.changed_ms < until));
         let held = commands.iter().filter(|it| it.state == State::Held).count();
         let counts = [(commands.len() - held, "result"), (held, "held command")];
         let counts = counts.iter().filter(|(count, _)| *count > 0);

@@ -1,6 +1,9 @@
 //! `rekey` and `revoke`: putting an end to keys.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{FreshRekey, Refusal, Registration};
@@ -14,7 +17,9 @@ use crate::{
     consent::Consent,
     group::{Group, Target, only_a_hash_says, unknown_vehicle},
     survey::{self, Survey},
+    text,
     unconfirmed::{REPEAT, Unconfirmed},
+    vehicle_list,
 };
 
 /// Move every session to a new key now, ahead of the schedule
@@ -95,7 +100,11 @@ pub fn rekey_fresh_at(
 #[derive(clap::Args)]
 pub struct Revoke {
     /// The name that it was enrolled under, or its session id
-    name: Name,
+    #[arg(required_unless_present = "vehicles")]
+    name: Option<Name>,
+    /// Revoke every vehicle in this CSV file, after asking. Its header is `name`, and if you like `session`
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "unregistered"])]
+    vehicles: Option<PathBuf>,
     /// Block this name even if the group has never heard of it. Nothing can check the spelling
     // It stops a vehicle that has not yet been heard from. The gain was not measured. Off by default, since a misspelt
     // name would seem to have been revoked. Turn it on for a device that was stolen before it first reported. See
@@ -103,17 +112,50 @@ pub struct Revoke {
     #[arg(long)]
     unregistered: bool,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
 impl Revoke {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        revoke(
-            &mut self.target.connect(paths)?,
-            paths,
-            &self.name,
-            self.unregistered,
-        )
+        let mut group = self.target.connect(paths)?;
+        if let Some(file) = &self.vehicles {
+            return self.revoke_all(&mut group, paths, file);
+        }
+        let name = self.name.as_ref().expect("it is required without a list");
+        revoke(&mut group, paths, name, self.unregistered)
+    }
+
+    fn revoke_all(&self, group: &mut Group, paths: &Paths, file: &Path) -> anyhow::Result<()> {
+        let listed = vehicle_list::read(file, group, paths).context("nobody was revoked")?;
+        let working = listed.iter().filter(|it| !it.summary.revoked);
+        let working = Vec::from_iter(working.map(|it| &it.name));
+        if !working.is_empty() {
+            self.consent.ask(&format!(
+                "This revokes {}: {}. None can report again until the root key gives it a new key.",
+                text::count(working.len(), "vehicle"),
+                text::list(&working)
+            ))?;
+        }
+        // Even those that are revoked already, since an earlier attempt may have ended before that was safe.
+        let changes =
+            Unconfirmed::of_each(group, &listed, "some revocations", |group, it, changes| {
+                changes.revoke(group, it.session)
+            })?;
+        changes.confirm(group, "each revocation", REPEAT)?;
+        let before = match listed.len() - working.len() {
+            0 => String::new(),
+            count => format!(
+                ", {} of them not for the first time",
+                text::number(count as u64)
+            ),
+        };
+        println!(
+            "revoked {}{before}: no more of their reports will be saved",
+            text::count(listed.len(), "vehicle")
+        );
+        Ok(())
     }
 }
 

@@ -9,10 +9,10 @@ use std::{
 use anyhow::{Context, ensure};
 use api::{Identity, Name, Refusal, Scope, WallTime};
 use authority::{Issuer, Paths};
-use directory::{Issues, Layout, Limits};
+use directory::{GroupVersion, Issues, Layout, Limits};
 use wire::SessionId;
 
-use crate::{group::Group, spreadsheet, text, times};
+use crate::{group::Group, handover, spreadsheet, text, times, vehicle_list::at_once};
 
 /// A fleet of two million replaces about 160 trackers a day, at many workshops.
 const USUAL_REPLACEMENTS_A_DAY: u32 = 20;
@@ -31,6 +31,9 @@ pub struct LimitFlags {
     /// Let it reach only the vehicles in this CSV file, at most 5,000. Its header is `name`, and if you like `session`
     #[arg(long, value_name = "FILE")]
     vehicles: Option<PathBuf>,
+    /// Let a reader reach only what those vehicles, at most 2,500, have delivered since this time, like 2027-01-04T16:00:00Z
+    #[arg(long, value_name = "WHEN", value_parser = times::past, requires = "vehicles")]
+    since: Option<WallTime>,
     /// How many trackers a workshop may replace in any 24 hours [default: 20]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     replacements_a_day: Option<u32>,
@@ -62,12 +65,14 @@ impl LimitFlags {
             self.expires.is_some(),
             self.regions.is_some(),
             self.vehicles.is_some(),
+            self.since.is_some(),
         ];
         if let Some(it) = earlier.filter(|_| !self.drop_limits) {
             let had = [
                 it.expires.is_some(),
                 it.regions.is_some(),
                 it.vehicles.is_some(),
+                it.since.is_some(),
             ];
             ensure!(
                 had.iter().zip(given).all(|(had, has)| has || !had),
@@ -90,10 +95,10 @@ impl LimitFlags {
             expires: self.expires,
             regions: self.regions.clone().map(BTreeSet::from_iter),
             vehicles: None,
+            since: None,
             issues: (matches!(holder, Identity::Issuer(_)).then(|| self.issues())).transpose()?,
         };
-        let sessions = (self.vehicles.as_deref()).map(|it| read_sessions(it, paths, group));
-        Ok(Scope::new(limits, sessions.transpose()?))
+        self.with_vehicles(limits, paths, group)
     }
 
     /// For a credential that `issuer` gives. A limit that is left out is the issuer's own.
@@ -127,8 +132,40 @@ impl LimitFlags {
             "{name} may give nothing that lasts past {}; give an earlier --expires, or none",
             times::date(latest)
         );
-        let sessions = (self.vehicles.as_deref()).map(|it| read_sessions(it, paths, group));
-        Ok(Scope::new(limits, sessions.transpose()?))
+        self.with_vehicles(limits, paths, group)
+    }
+
+    fn with_vehicles(
+        &self,
+        limits: Limits,
+        paths: &Paths,
+        mut group: Option<&mut Group>,
+    ) -> anyhow::Result<Scope> {
+        let Some(file) = &self.vehicles else {
+            return Ok(Scope::new(limits, None));
+        };
+        let most = (self.since).map_or(Scope::MAX_VEHICLES, |_| Scope::MAX_DATED_VEHICLES);
+        let sessions = read_sessions((file, most), paths, group.as_deref_mut())?;
+        let Some(date) = self.since else {
+            return Ok(Scope::new(limits, Some(sessions)));
+        };
+        let group = group.context(
+            "only the group knows which reports came after --since, and it does not answer",
+        )?;
+        // Servers of release 0.3.0 would refuse the certificate, and every list of credentials that had its record.
+        ensure!(
+            group.latest_directory()?.group_version >= GroupVersion::V4,
+            Refusal::NotFinalised
+        );
+        let firsts = at_once(group, &Vec::from_iter(sessions), |group, &session| {
+            Ok((session, handover::first_report_since(group, session, date)?))
+        })?;
+        eprintln!(
+            "note: it reaches each vehicle's reports from the first that was received at {} or later. {}",
+            times::date(date),
+            handover::STILL_ON_BOARD
+        );
+        Ok(Scope::since(limits, date, &firsts.into_iter().collect()))
     }
 
     pub fn names_vehicles(&self) -> bool {
@@ -141,6 +178,10 @@ impl LimitFlags {
         ensure!(
             self.replacements_a_day.is_none() || role == "workshop",
             "--replacements-a-day is only for a workshop"
+        );
+        ensure!(
+            self.since.is_none() || role == "reader",
+            "--since is only for a reader"
         );
         ensure!(
             self.roles.is_none() && self.max_life.is_none() || role == "issuer",
@@ -180,7 +221,7 @@ impl LimitFlags {
 
 /// A name's session is taken from the file, or else from the group, or else from the root's list of vehicles.
 fn read_sessions(
-    file: &Path,
+    (file, most): (&Path, usize),
     paths: &Paths,
     mut group: Option<&mut Group>,
 ) -> anyhow::Result<BTreeSet<SessionId>> {
@@ -194,11 +235,11 @@ fn read_sessions(
         Ok((name, session))
     })?;
     ensure!(
-        (1..=Scope::MAX_VEHICLES).contains(&rows.len()),
-        "{} has {}, and a credential may list 1 to {}; for more, use --region or several credentials",
+        (1..=most).contains(&rows.len()),
+        "{} has {}, and such a credential may list 1 to {}; for more, use --region or several credentials",
         file.display(),
         text::count(rows.len(), "vehicle"),
-        text::number(Scope::MAX_VEHICLES as u64)
+        text::number(most as u64)
     );
     let ledger = Some(paths.ledger()).filter(|it| it.exists());
     let ours = ledger.map(|it| authority::read_ledger(&it)).transpose()?;
@@ -260,6 +301,7 @@ pub fn describe(limits: &Limits) -> String {
         (limits.replacements_a_day).map(|it| format!("{it} a day")),
         (limits.regions.as_ref()).map(|it| format!("in {}", text::list(it))),
         limits.vehicles.map(|it| text::count(it, "vehicle")),
+        (limits.since).map(|it| format!("reports since {}", times::date(it))),
         (limits.expires).map(|it| format!("until {}", times::date(it))),
     ];
     Vec::from_iter(each.into_iter().flatten()).join(", ")

@@ -14,6 +14,7 @@ mod confirm;
 mod credential;
 mod declare_wiped;
 mod enroll;
+mod enrolled_before;
 mod erase;
 mod export;
 mod feed;

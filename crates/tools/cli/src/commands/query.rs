@@ -62,6 +62,7 @@ impl Query {
         ensure_in_order(self.since, self.until)?;
         let mut group = self.target.connect(paths)?;
         let session = group.find_session(paths, &self.name)?;
+        let first_reached = group.scope().first_report(session);
         let mut printer = Printer {
             out: BufWriter::new(io::stdout().lock()),
             format: self.format,
@@ -75,7 +76,12 @@ impl Query {
         let mut print = |server: &api::Client, start: &mut Start, skipper: &Skipper| {
             for page in skipper.pages(server, *start) {
                 let page = page?;
-                if let Some(seq) = page.kept_from {
+                if page.kept_from.is_some_and(|it| it <= first_reached) {
+                    eprintln!(
+                        "these credentials reach the history of {} from report {first_reached} on",
+                        self.name
+                    );
+                } else if let Some(seq) = page.kept_from {
                     let fate = if page.erased {
                         "been erased"
                     } else {

@@ -61,7 +61,7 @@ pub struct Vehicles {
     #[arg(long)]
     without_given_up: bool,
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
-    /// {seq, received_ms, made_ms (if earlier), payload (base64)}, or `missing`: expired, erased, lost or unavailable.
+    /// {seq, received_ms, made_ms (if earlier), payload (base64)}, or `missing`: expired, erased, lost, unavailable or withheld.
     /// --newest adds `newest` or `newest_missing` as well. A flagged vehicle
     /// has `perhaps_incomplete`, and `alarm`: {found, acknowledged, raised_ms}. One that has saved nothing since a blackout
     /// has `unconfirmed_after_ms`

@@ -16,7 +16,16 @@ impl Group {
         paths: &Paths,
         word: &Name,
     ) -> anyhow::Result<Option<SessionId>> {
-        let ours = paths.look_up(word)?;
+        self.look_up_beside(paths, word, paths.look_up(word)?)
+    }
+
+    /// Likewise, for a caller that has read the files here, and found `ours`.
+    pub fn look_up_beside(
+        &mut self,
+        paths: &Paths,
+        word: &Name,
+        ours: Option<SessionId>,
+    ) -> anyhow::Result<Option<SessionId>> {
         let found = self.look_up_by_hash(paths, word, ours)?;
         if let Some(session) = found.filter(|_| found != ours && found != word.as_session()) {
             let summary = self.ask(|server| server.summary(session))?;

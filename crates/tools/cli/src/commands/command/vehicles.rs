@@ -12,7 +12,7 @@ use wire::SessionId;
 
 use crate::{
     group::{Group, unknown_vehicle},
-    spreadsheet, text,
+    text, vehicle_list,
 };
 
 /// The threads that ask the group for names' sessions.
@@ -41,10 +41,9 @@ pub struct List {
 impl Vehicles {
     pub fn resolve(&self, group: &Group, paths: &Paths) -> anyhow::Result<List> {
         let mut rows = match &self.file {
-            Some(file) => spreadsheet::read(file, ["name", "session"], parse_row)?,
+            Some(file) => vehicle_list::rows_in(file)?,
             None => Vec::from_iter(self.name.clone().map(|it| (it, None))),
         };
-        ensure!(!rows.is_empty(), "the file lists no vehicles");
         if rows.len() > 1 && rows.iter().any(|it| it.1.is_none()) && paths.ledger().exists() {
             let ledger = authority::read_ledger(&paths.ledger())?.into_iter();
             let ledger = HashMap::<_, _>::from_iter(ledger.map(|it| (it.name, it.session)));
@@ -80,16 +79,6 @@ impl Vehicles {
         list.is_from_a_file = self.file.is_some();
         Ok(list)
     }
-}
-
-fn parse_row([name, session]: [Option<&str>; 2]) -> anyhow::Result<(Name, Option<SessionId>)> {
-    let name: Name = name.or(session).context("it has no name")?.parse()?;
-    let session: Option<SessionId> = session.map(str::parse).transpose()?;
-    ensure!(
-        session.is_none_or(|it| it.is_named(name.as_str()) || name.as_session() == session),
-        "its session is not that of a vehicle named {name}"
-    );
-    Ok((name, session))
 }
 
 /// A session's id has its name's hash, so no server can have a command signed for another vehicle.

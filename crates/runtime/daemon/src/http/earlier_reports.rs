@@ -1,0 +1,115 @@
+//! Keeps from a reader the reports that came before its [first](Scope::first_report) of each vehicle.
+//!
+//! They are treated as if they had expired, which every read already allows for.
+
+use api::{Missing, Scope, Start};
+use server::{Answer, ListedVehicle, Query, Refusal, Request};
+use wire::SessionId;
+
+use super::{call::Call, caller::Caller, failure::Unavailable};
+
+/// Stands in for [`Query::Reports`], so that no page of it is empty or short for what has been left out.
+pub async fn read(
+    caller: &Caller,
+    session: SessionId,
+    start: Start,
+    limit: u32,
+) -> Result<Result<Answer, Refusal>, Unavailable> {
+    let first = caller.holder.scope.first_report(session);
+    let ask = async |start, limit| {
+        let query = Query::Reports {
+            session,
+            start,
+            limit,
+        };
+        caller.call(|it| Call::Ask(Request::Query(query), it)).await
+    };
+    let end = match start {
+        Start::From(from) if from >= first => return ask(start, limit).await,
+        Start::From(_) => u64::MAX,
+        Start::Last(last) => {
+            // A page of them all could lie among reports that are lost, or in the archive, and are not the caller's.
+            let end = match ask(Start::From(u64::MAX), 1).await? {
+                Ok(Answer::Reports(page)) => page.end,
+                other => return Ok(other),
+            };
+            // The end only moves on.
+            if end.saturating_sub(last) >= first {
+                return Ok(ask(start, limit)
+                    .await?
+                    .map(|it| from_on(it, first, u64::MAX)));
+            }
+            end
+        }
+    };
+    let mut answer = ask(Start::From(first), limit).await?;
+    if let Ok(Answer::Reports(page)) = &mut answer {
+        page.kept_from = page
+            .kept_from
+            .or(Some(first.min(page.end)).filter(|it| *it > 0));
+    }
+    Ok(answer.map(|it| from_on(it, first, end)))
+}
+
+fn from_on(mut answer: Answer, first: u64, end: u64) -> Answer {
+    if let Answer::Reports(page) = &mut answer {
+        page.end = page.end.min(end);
+        page.reports.retain(|it| (first..end).contains(&it.seq));
+    }
+    answer
+}
+
+/// Of a vehicle in the list. No other report is given in the place of one that is withheld.
+pub fn withhold(scope: &Scope, vehicle: &mut ListedVehicle) {
+    let first = scope.first_report(vehicle.session);
+    // Only the latest says how far back the newest is.
+    let latest = vehicle.latest.as_ref().and_then(|it| it.as_ref().ok());
+    let places_back = latest.map_or(u32::MAX, |it| it.making.places_back());
+    for (report, places_back) in [(&mut vehicle.latest, 0), (&mut vehicle.newest, places_back)] {
+        let seq = (vehicle.summary.reports).saturating_sub(1 + u64::from(places_back));
+        if seq < first && matches!(report, Some(Ok(_))) {
+            *report = Some(Err(Missing::Withheld));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use api::WallTime;
+    use server::LatestReport;
+
+    use super::*;
+
+    #[test]
+    fn an_urgent_report_from_before_the_first_is_withheld_though_the_latest_is_given() {
+        let report = |overtaken_by| LatestReport {
+            received: WallTime(1),
+            making: wire::Making {
+                age_s: 0,
+                overtaken_by,
+            },
+            payload: "here".into(),
+        };
+        let summary = r#"{"reports":10,"erased":0,"connected":true,"revoked":false,"supports":0}"#;
+        // The latest is number 9, and the newest is number 6.
+        let given_from = |first| {
+            let mut vehicle = ListedVehicle {
+                session: SessionId(7),
+                summary: serde_json::from_str(summary).unwrap(),
+                latest: Some(Ok(report(3))),
+                newest: Some(Ok(report(0))),
+            };
+            let firsts = [(vehicle.session, first)].into();
+            withhold(
+                &Scope::since(Default::default(), WallTime(1), &firsts),
+                &mut vehicle,
+            );
+            [vehicle.latest, vehicle.newest].map(|it| it != Some(Err(Missing::Withheld)))
+        };
+
+        assert_eq!(
+            [6, 7, 9, 10].map(given_from),
+            [[true, true], [true, false], [true, false], [false, false]]
+        );
+    }
+}
