@@ -38,6 +38,7 @@ A first draft cut a long list of names to ten, and then passed it to a function 
 | A sequence number, found once by receipt | Built. An erasure was already "below N", and to a reader it is like an expiry |
 
 The cost is that a backlog which comes after the time belongs to the next driver, and both commands say so. If the clocks stepped back across the time, no number is right, and they refuse.
+The first version asked for all dates before the time, and all after it. A group that had ever been restored refused one of the two, since it took in the lost span. It now asks round each loss.
 
 A reader's numbers are a third URI in its certificate, which halves its list to 2,500 vans, in 73 kB of PEM. Release 0.3.0 refuses both that URI and the date among the limits, and its servers were seen to hang up.
 The record of such a reader is left out of the directory that 0.3.0's clients are given, since they could not read it.

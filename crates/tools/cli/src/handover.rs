@@ -2,11 +2,13 @@
 //!
 //! It goes by receipt, since the dates of making are the vehicle's own word and are in no order.
 
-use anyhow::ensure;
-use api::{ReportsQuery, Start, WallTime};
+use std::ops::Range;
+
+use anyhow::{bail, ensure};
+use api::{Refusal, ReportsQuery, Start, WallTime};
 use wire::SessionId;
 
-use crate::{group::Group, times};
+use crate::{group::Group, overview::reports_in, times};
 
 pub const STILL_ON_BOARD: &str =
     "The time goes by receipt, so any report that was still on its vehicle then comes after it";
@@ -17,25 +19,49 @@ pub fn first_report_since(
     session: SessionId,
     date: WallTime,
 ) -> anyhow::Result<u64> {
-    let mut first_of = |from, since_ms, until_ms| {
+    let mut first_of = |from, dates: Range<WallTime>| {
         let query = ReportsQuery {
-            since_ms,
-            until_ms,
+            since_ms: Some(dates.start),
+            until_ms: Some(dates.end),
             limit: Some(1),
             ..Start::From(from).into()
         };
-        group.ask(|server| server.page(session, query))
+        // A read is refused if its dates take in a loss, though what is lost has no bearing on this.
+        group.ask(|server| match server.page(session, query) {
+            Err(api::Error::Refused(Refusal::Lost { gap, .. }))
+                if gap.from < dates.end && gap.until > dates.start =>
+            {
+                Ok(Err(gap))
+            }
+            page => page.map(Ok),
+        })
     };
-    let later = first_of(0, Some(date), None)?;
-    let Some(first) = later.reports.first() else {
-        return Ok(later.end);
+    let mut until = WallTime(u64::MAX);
+    let first = loop {
+        match first_of(0, date..until)? {
+            Ok(page) => break page.reports.first().map_or(page.end, |it| it.seq),
+            Err(gap) if gap.from > date => until = gap.from,
+            Err(gap) => bail!(
+                "that time is among {}, which were abandoned; choose one before them or after them",
+                reports_in(&gap)
+            ),
+        }
     };
-    // To guess would destroy a later report, or give away an earlier one.
-    ensure!(
-        first_of(first.seq, None, Some(date))?.reports.is_empty(),
-        "the group's clocks stepped back across {}, so no one report of session {session} is the first after it. Choose \
-         another time, from the `received_ms` that `wrenfield query --format json` gives",
-        times::date(date)
-    );
-    Ok(first.seq)
+    let mut earlier = vec![WallTime(0)..date];
+    while let Some(dates) = earlier.pop() {
+        match first_of(first, dates.clone())? {
+            // To guess would destroy a later report, or give away an earlier one.
+            Ok(page) => ensure!(
+                page.reports.is_empty(),
+                "the group's clocks stepped back across {}, so no one report of session {session} is the first after \
+                 it. Choose another time, from the `received_ms` that `wrenfield query --format json` gives",
+                times::date(date)
+            ),
+            Err(gap) => {
+                let sides = [dates.start..gap.from, gap.until..dates.end];
+                earlier.extend(sides.into_iter().filter(|it| !it.is_empty()));
+            }
+        }
+    }
+    Ok(first)
 }
