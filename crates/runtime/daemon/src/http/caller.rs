@@ -81,15 +81,16 @@ impl Caller {
         &self,
         request: Request,
     ) -> Result<Result<T, Refusal>, Unavailable> {
+        let ask = |request| self.call(move |it| Call::Ask(request, it));
         let answer = match request {
             Request::Query(Query::Reports {
                 session,
                 start,
                 limit,
-            }) if self.holder.scope.first_report(session) > 0 => {
-                earlier_reports::read(self, session, start, limit).await?
+            }) if let first @ 1.. = self.holder.scope.first_report(session) => {
+                earlier_reports::read((session, first), start, limit, ask).await?
             }
-            _ => self.call(|it| Call::Ask(request, it)).await?,
+            _ => ask(request).await?,
         };
         match answer {
             Ok(answer) => T::from_answer(answer).map(Ok),

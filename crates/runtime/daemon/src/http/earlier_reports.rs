@@ -6,23 +6,20 @@ use api::{Missing, Scope, Start};
 use server::{Answer, ListedVehicle, Query, Refusal, Request};
 use wire::SessionId;
 
-use super::{call::Call, caller::Caller, failure::Unavailable};
-
-/// Stands in for [`Query::Reports`], so that no page of it is empty or short for what has been left out.
-pub async fn read(
-    caller: &Caller,
-    session: SessionId,
+/// Stands in for [`Query::Reports`] where the caller begins at report `first`, so that no page is empty or short for what has
+/// been left out. `ask_the_loop` makes a call as it is.
+pub async fn read<E, F: Future<Output = Result<Result<Answer, Refusal>, E>>>(
+    (session, first): (SessionId, u64),
     start: Start,
     limit: u32,
-) -> Result<Result<Answer, Refusal>, Unavailable> {
-    let first = caller.holder.scope.first_report(session);
-    let ask = async |start, limit| {
-        let query = Query::Reports {
+    ask_the_loop: impl Fn(Request) -> F,
+) -> Result<Result<Answer, Refusal>, E> {
+    let ask = |start, limit| {
+        ask_the_loop(Request::Query(Query::Reports {
             session,
             start,
             limit,
-        };
-        caller.call(|it| Call::Ask(Request::Query(query), it)).await
+        }))
     };
     let end = match start {
         Start::From(from) if from >= first => return ask(start, limit).await,
