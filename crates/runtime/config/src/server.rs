@@ -118,6 +118,11 @@ pub struct Tuning {
     // on where that is free and disks are the limit. See journal/compaction-without-the-network.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub fetch_to_compact: bool,
+    /// How long a report may be in no object before a leader sends it in a tail, if that is to be under 240.
+    // A disaster then loses less. Off by default, since the store's requests and backups grow in proportion. Turn it
+    // on in a small group, or for a drill. See journal/tails-in-the-store.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tail_after_s: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -131,6 +136,7 @@ impl Default for Tuning {
             capacity_mib: None,
             max_checkpoint_mib: None,
             fetch_to_compact: false,
+            tail_after_s: None,
         }
     }
 }
@@ -229,6 +235,7 @@ impl Config {
             capacity_mib,
             max_checkpoint_mib,
             fetch_to_compact: _,
+            tail_after_s,
         } = self.tuning;
         let rules = [
             (
@@ -250,6 +257,10 @@ impl Config {
             (
                 max_checkpoint_mib.is_none_or(|mib| mib >= 768),
                 "set tuning.max_checkpoint_mib to 768 or more",
+            ),
+            (
+                tail_after_s.is_none_or(|it| (1..=240).contains(&it)),
+                "set tuning.tail_after_s between 1 and 240, so that the store lacks under ten minutes of reports",
             ),
             (
                 replace_after_s > 0,

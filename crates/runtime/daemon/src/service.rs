@@ -95,7 +95,10 @@ impl<'p> Service<'p> {
             entropy: Box::new(OsRng.unwrap_err()),
             replace_after: Duration::from_secs(tuning.replace_after_s),
         };
-        let server = Server::start(setup, saved, clock::now());
+        let mut server = Server::start(setup, saved, clock::now());
+        if let Some(seconds) = tuning.tail_after_s {
+            server.send_tails_after(Duration::from_secs(seconds));
+        }
         Ok(Self {
             access: process.follow_access(&server),
             process,

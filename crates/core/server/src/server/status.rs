@@ -10,7 +10,7 @@ use super::Server;
 use crate::{Counters, Health, LogStatus, ServerStatus, Slowness};
 
 impl Server {
-    /// How long a report may be in no object before it is sent in a [tail](crate::TailName). The simulation shortens it.
+    /// How long a report may be in no object before it is sent in a [tail](crate::TailName).
     pub fn send_tails_after(&mut self, age: std::time::Duration) {
         self.cx.tail_after = age;
     }
