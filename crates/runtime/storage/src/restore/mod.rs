@@ -16,10 +16,10 @@ use std::{
 
 use archive::{Error, Store};
 use directory::{LogId, Object, PieceId, Pieces, Roots, Segment};
-use keys::{ClockOffset, WallTime};
+use keys::{ClockOffset, SeriesRank, WallTime};
 use restore::{EarlierCounts, Refill, Salvage};
 use segments::{create_folder, sync_folder};
-use server::{Backup, Checkpoint};
+use server::{Backup, Checkpoint, state::State, unarchived, uncovered};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,10 +58,7 @@ pub fn plan(
 ) -> Result<Option<Refill>, Error> {
     let (uploads, has_disks) = (unlisted::uploads(stores, base, vouchers)?, refill.is_some());
     let (mut refill, mut planned) = (refill.unwrap_or_default(), base.clone());
-    let mut tails = Vec::new();
-    for store in [stores.own].iter().chain(&stores.others) {
-        tails.extend(crate::tails::list(store, base.group.id, base.shard)?);
-    }
+    let tails = stores.tails_of(base)?;
     let has_tails = refill.add_stored_tails(base, tails, (vouchers.roots, vouchers.since));
     if uploads.is_empty() && !has_disks && !has_tails {
         return Ok(None);
@@ -74,6 +71,16 @@ pub fn plan(
         *base = planned;
         refill
     }))
+}
+
+/// Whether some of `base`'s reports are in tails that are not believed, since their key has been ended, and in no others.
+pub fn needs_ended_tails(stores: &Stores, base: &Backup, cure: SeriesRank) -> Result<bool, Error> {
+    let state = State::at(&base.checkpoint);
+    let mut tails = stores.tails_of(base)?;
+    tails.retain(|it| it.serves(&state, SeriesRank::default()));
+    let (believed, ended): (Vec<_>, Vec<_>) = tails.into_iter().partition(|it| it.key >= cure);
+    let gaps = uncovered(unarchived(&state), &believed);
+    Ok((gaps.into_iter()).any(|gap| uncovered(gap.clone(), &ended) != [gap]))
 }
 
 /// The objects that `backup` names and that the store lacks, or has cut short, for [`Refill::plan`]. Those that
@@ -224,12 +231,31 @@ pub fn note_copy(store: &Store, backup: &Backup, to: u64) -> Result<(), Error> {
 /// missing, this goes on from that backup. `progress` is told of each object's length.
 pub fn salvage(
     store: &Store,
+    backup: Backup,
+    to: u64,
+    progress: impl Fn(u64),
+) -> Result<Salvage, Error> {
+    salvage_after(None, store, backup, to, progress)
+}
+
+/// Likewise, but it does not read again the copies that were checked `earlier`. A running group would outrun it.
+pub fn salvage_after(
+    earlier: Option<&Salvage>,
+    store: &Store,
     mut backup: Backup,
     to: u64,
     progress: impl Fn(u64),
 ) -> Result<Salvage, Error> {
     let (from, shard) = (backup.group.id, backup.shard);
     let mut copier = Copier::new(store, (from, to), shard)?;
+    if let Some(earlier) = earlier {
+        let copies = (earlier.copies.iter()).map(|it| ((it.id, it.fingerprint), *it));
+        let copies = BTreeMap::from_iter(copies);
+        for (object, bytes) in earlier.backup.manifest().expect("it was read").objects() {
+            let copy = copies.get(&(object.id, object.fingerprint));
+            copier.checked.extend(copy.map(|it| (object, (*it, bytes))));
+        }
+    }
     let mut has_looked_again = false;
     loop {
         let manifest = backup.manifest().expect("it was read");

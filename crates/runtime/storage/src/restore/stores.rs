@@ -19,6 +19,15 @@ pub struct Stores<'a> {
 }
 
 impl Stores<'_> {
+    /// Those of `base`'s shard that any of them has whole, of whichever log.
+    pub(super) fn tails_of(&self, base: &server::Backup) -> Result<Vec<server::TailName>, Error> {
+        let mut tails = Vec::new();
+        for store in [self.own].iter().chain(&self.others) {
+            tails.extend(crate::tails::list(store, base.group.id, base.shard)?);
+        }
+        Ok(tails)
+    }
+
     /// Gives the group `to` each missing or damaged object that another store has sound.
     pub fn make_good(&self, salvage: &mut Salvage, to: u64) -> Result<(), Error> {
         let (from, shard) = (salvage.backup.group.id, salvage.backup.shard);

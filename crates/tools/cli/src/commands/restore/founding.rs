@@ -117,7 +117,8 @@ pub(super) fn run(
     )?;
     let mut unknown = BTreeSet::from_iter(restore::roots_without_backup(survey.backups()));
     unknown.extend((added.keys()).filter(|id| foreseen.get(id).is_some_and(|it| !it.has_backup)));
-    let replaced = || (from.iter().map(|it| (old_id, it))).chain(survey.later.iter().copied());
+    let later = survey.later.clone();
+    let replaced = || (from.iter().map(|it| (old_id, it))).chain(later.iter().copied());
     let watch = (!args.rehearse && !args.despite_running)
         .then(|| check_has_stopped(old_dir, replaced()))
         .transpose()?;
@@ -128,10 +129,8 @@ pub(super) fn run(
     ));
     loss.extend((!args.rehearse).then(|| UNSEEN_RIVALS.to_owned()));
     if args.consent.asks_only_once() {
-        loss.extend(what_is_lacking(
-            &survey,
-            &history::gather(&survey, from, None)?,
-        ));
+        let salvage = history::gather(&mut survey, from, None)?;
+        loss.extend(what_is_lacking(&survey, &salvage));
     }
     args.consent.ask(&loss.join("\n"))?;
 
@@ -160,16 +159,7 @@ pub(super) fn run(
     let agreed_date =
         || super::clock::agreed_date(args, stores.values().copied(), new_id, last_seen);
     agreed_date()?;
-    let salvage = history::gather(&survey, from, Some(new_id))?;
-    // A backup may have been replaced meanwhile.
-    let salvaged = || {
-        salvage
-            .values()
-            .map(|it| &it.backup)
-            .filter(|it| it.tag != survey.shards[&it.shard].backup.tag)
-    };
-    survey.tags.check(salvaged())?;
-    survey.tags.check_none_has_ended(salvaged())?;
+    let salvage = history::gather(&mut survey, from, Some(new_id))?;
     let lacking = what_is_lacking(&survey, &salvage);
     if !lacking.is_empty() {
         args.consent.ask(&lacking.join("\n"))?;
@@ -387,6 +377,14 @@ fn describe_loss(
             "\nNo backup or disk has shards {}. They would be made from their parents, and lack EVERY report, revocation, \
              replaced key and erasure since they were split off.",
             text::list(children)
+        );
+    }
+    if let shards @ [_, ..] = &survey.need_ended_tails[..] {
+        loss += &format!(
+            "\nThe store has some reports of shards {} only in tails from before the last fresh rekey or roll, which a \
+             server that was stolen before then could have forged. Those would be left out. If no server was stolen, give \
+             --trust-earlier-backups.",
+            text::list(shards)
         );
     }
     let has_a_gap = |it: &&ShardId| survey.gap_before(**it).is_some();

@@ -47,12 +47,14 @@ pub(super) struct Survey<'a> {
     pub lost_stores: Vec<String>,
     /// Those without which a disk has less than its server had.
     pub damaged_files: Vec<PathBuf>,
+    /// The shards of which the store has some reports only in tails whose key has been ended.
+    pub need_ended_tails: Vec<ShardId>,
 }
 
 /// What one shard goes on from.
 pub(super) struct Base<'a> {
     pub backup: Backup,
-    /// `None` if no disk has the shard.
+    /// `None` if no disk has the shard, and the store has nothing of use but the objects that `backup` lists.
     pub refill: Option<Refill>,
     pub store: &'a Source,
 }
@@ -194,13 +196,10 @@ impl<'a> Survey<'a> {
         }
         let vouchers = Vouchers {
             roots: &tags.roots.clone(),
-            since: if tags.trusts_earlier {
-                Default::default()
-            } else {
-                tags.cure
-            },
+            since: tags.believed_since(),
         };
         let mut counts = restore::EarlierCounts::default();
+        let mut need_ended_tails = Vec::new();
         let with_its_store = |(id, (mut backup, refill)): (_, (Backup, Option<Refill>))| {
             let region = region_of(&backup)?;
             let store = *stores.get(region).with_context(|| {
@@ -210,8 +209,11 @@ impl<'a> Survey<'a> {
                      be a folder that all its servers share"
                 )
             })?;
+            let stores = stores_with(store, sources);
+            let needs = storage::restore::needs_ended_tails(&stores, &backup, vouchers.since);
+            need_ended_tails.extend(needs.with_context(|| store.url.clone())?.then_some(id));
             let refill = storage::restore::plan(
-                &stores_with(store, sources),
+                &stores,
                 &vouchers,
                 &disks,
                 &mut backup,
@@ -244,6 +246,34 @@ impl<'a> Survey<'a> {
             later,
             lost_stores: forgotten,
             damaged_files,
+            need_ended_tails,
+        })
+    }
+
+    /// What `base`'s shard goes on from if a `later` backup takes its place. Call only while `base` has its tag, so that no
+    /// other source has added anything to it.
+    pub fn plan_again(
+        &self,
+        base: &Base<'a>,
+        mut later: Backup,
+        sources: &[Source],
+    ) -> anyhow::Result<Base<'a>> {
+        let mut tags = self.tags.clone();
+        tags.check([&later])?;
+        tags.check_none_has_ended([&later])?;
+        let vouchers = Vouchers {
+            roots: &tags.roots,
+            since: tags.believed_since(),
+        };
+        let (stores, counts) = (stores_with(base.store, sources), &mut Default::default());
+        let mut refill = storage::restore::plan(&stores, &vouchers, &[], &mut later, None, counts)?;
+        if (base.refill.as_ref()).is_some_and(|it| it.leaves_out_reports) {
+            refill.get_or_insert_default().leaves_out_reports = true;
+        }
+        Ok(Base {
+            backup: later,
+            refill,
+            store: base.store,
         })
     }
 

@@ -10,6 +10,7 @@ use server::Backup;
 
 use crate::text;
 
+#[derive(Clone)]
 pub(super) struct Tags {
     pub group: u64,
     pub roots: Roots,
@@ -48,6 +49,14 @@ impl Tags {
         let roll = (self.roots.so_far().last().map_or(0, |it| it.0), 0);
         self.cure = cures.fold(self.cure.max(roll), SeriesRank::max);
         Ok(keys)
+    }
+
+    /// The earliest key whose vouchers are believed.
+    pub fn believed_since(&self) -> SeriesRank {
+        match self.trusts_earlier {
+            true => SeriesRank::default(),
+            false => self.cure,
+        }
     }
 
     /// Whether a backup that has been checked is under a key that a thief may have.
