@@ -545,7 +545,10 @@ fn a_piece_that_was_replaced_just_before_a_durable_mark_named_it_comes_back_with
     assert!(disks[3].can_read(FLUSHES));
     let files = fs::read_dir(disks[3].path("shards/0")).unwrap();
     // Each flush's parity, and the two inputs of each that was never replaced. There is no spare.
-    assert_eq!(files.count() as u64, FLUSHES + 2 * (FLUSHES - 1));
+    let files = Vec::from_iter(files.map(|it| it.unwrap().path()));
+    assert_eq!(files.len() as u64, FLUSHES + 2 * (FLUSHES - 1));
+    let others = (files.iter()).filter(|it| it.extension().is_none_or(|it| it != "input"));
+    assert_eq!(others.count() as u64, FLUSHES);
 }
 
 #[test]

@@ -1,0 +1,34 @@
+# The check of the store
+
+Tails, backups that share a base, splices, spans of the feed and compaction from inputs were checked by a tester who wrote none of them.
+It found bugs [3520, 3521](bug-3520-a-restore-dropped-its-tails.md) and [3522](bug-3522-a-restore-passed-over-ended-tails.md), all in restores, and no erased report that outlived `erase --now`.
+
+Real servers sent their first tail after four minutes, which is too slow for so many trials. So `tuning.tail_after_s` was added, and these runs set it to 2 or 4.
+
+## What the guides promise, and what was tried
+
+| Promise | Trial | Outcome |
+|---|---|---|
+| After `erase --now`, no disk, input, tail or object has the reports | `archive/store_keeps_its_promises_amid_faults.py` erases three vehicles under load, amid compactions, kills and inputs that are cut short. A kill also comes whenever an upload of an object is seen | Held |
+| Every other report is still read, by a query, the feed or a span | The same, against the record of what was acknowledged | Held |
+| A restore from the store alone has all that the metric said | The same, after a split | Held |
+| What an earlier build stored opens, is purged, and is restored | The same, begun by commit 93bdb1ac and by 0.3.0 | Held |
+| A missing or garbled tail costs only its own reports, and reads of those are refused | The first, a middle one and the last were spoilt, and so were all of a parent shard's | Held |
+| Tails follow a move of the store, a roll and blackouts, and a restore in a pause says how far it goes | One run each. The move was tried with a copy and without | Held |
+| `erase --now` names a store that has only tails | After `archive off`, after a move, and in a restored group | Held |
+| An erasure that is not purged does not come back in a restore | With and without a pause | Held |
+| Tails expire | In an open shard and in a closed one | Held |
+| A kept backup keeps its base, and a bad base is never taken for none | 11,000 vehicles, through a failover, a purge and a fresh rekey. Each base was then garbled, and removed | Held. The restore stops, and names the file |
+| A rehearsal can run beside the group | The group purged, or archived, during the copying | **Bugs 3520 and 3521** |
+| A restore says what it leaves out | Tails of an ended key | **Bug 3522** |
+
+A restore does not ask about a shard's *last* tails if they are missing, since it cannot tell them from ones that were never sent. Only `REPORTS UNTIL` shows it, even for a shard that has split and whose children are whole.
+
+## The tests that those changes edited
+
+| Test | Edit | As strict? |
+|---|---|---|
+| `a_compaction_whose_source_of_parity_stops_part_way_…` | One disk keeps no inputs | Yes. It is about fetching, and no assertion changed |
+| `a_compaction_that_fetches_is_counted_between_sites_…` | No server keeps inputs | Yes, likewise. A new test beside it holds the default to no bytes |
+| `a_piece_that_was_replaced_just_before_a_durable_mark_…` | Its exact count of files includes the inputs | Nearly. A missing input could have hidden a spare, so it now makes its old count too, of the other files |
+| `reports_that_were_not_archived_are_refused_as_lost_…` | It looks for backups that list a flush which the store lacks | Yes. That was always its premise, it fails if there are none, and no assertion changed |
