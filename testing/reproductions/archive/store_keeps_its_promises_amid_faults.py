@@ -4,7 +4,7 @@ that is restored from the store alone.
 
 store_keeps_its_promises_amid_faults.py folder|minio [archiving] [light] [cramped]
 
-The words have reports archived as they come, ask for light voters, and leave too little room for inputs. SEED chooses the
+The words have reports archived as they come, ask for light voters, and give the servers small disks. SEED chooses the
 faults, and BEGUN_BY names an earlier build that is to write the first history.
 """
 
@@ -133,7 +133,7 @@ group.must("split", int(gateway.sessions[names[0]][:4], 16))
 save(gateway, 20 * SCALE, 300)
 with_quick_tails(group, 4).binary = BINARY
 if "cramped" in sys.argv:
-    group.cap(int(os.environ["CAP"]), *range(1, 6))
+    group.cap(64 * SCALE, *range(1, 6))
 for server in range(1, 6):
     group.kill(server)
     group.start(server)
