@@ -1,7 +1,7 @@
 # The check of the store
 
 Tails, backups that share a base, splices, spans of the feed and compaction from inputs were checked by a tester who wrote none of them.
-It found bugs [3520, 3521](bug-3520-a-restore-dropped-its-tails.md) and [3522](bug-3522-a-restore-passed-over-ended-tails.md), all in restores, and no erased report that outlived `erase --now`.
+It found bugs [3520, 3521](bug-3520-a-restore-dropped-its-tails.md) and [3522](bug-3522-a-restore-passed-over-ended-tails.md), which are fixed, and [3523](bug-3523-a-recovery-does-not-salvage-tails.md) and [3524](bug-3524-a-rotted-tail-is-not-noticed.md), which are open. No erased report outlived an `erase --now` that had succeeded.
 
 Real servers sent their first tail after four minutes, which is too slow for so many trials. So `tuning.tail_after_s` was added, and these runs set it to 2 or 4.
 
@@ -19,8 +19,15 @@ Real servers sent their first tail after four minutes, which is too slow for so 
 | An erasure that is not purged does not come back in a restore | With and without a pause | Held |
 | Tails expire | In an open shard and in a closed one | Held |
 | A kept backup keeps its base, and a bad base is never taken for none | 11,000 vehicles, through a failover, a purge and a fresh rekey. Each base was then garbled, and removed | Held. The restore stops, and names the file |
+| Inputs give way on a small disk | 100 MiB disks were filled to about 60, with both holders of parity killed now and then. A vehicle was erased, and two disks were then emptied | Held in one run. In another `erase --now` had not ended after 150 s, and the feed was right. A purge waits for room, but that was not shown to be the cause |
+| The metric says what a disaster would lose | A tail was garbled while its shard ran on | **Bug 3524** |
+| Reports that the store has are not given up | An unsafe recovery | **Bug 3523** |
 | A rehearsal can run beside the group | The group purged, or archived, during the copying | **Bugs 3520 and 3521** |
 | A restore says what it leaves out | Tails of an ended key | **Bug 3522** |
+
+That first script ran nine times on a folder, once of them with light voters, and twice on MinIO with versioning. The largest run checked 890,440 reports.
+Its first run on MinIO, which 0.3.0 began, failed only by finding erased bytes in MinIO's own trash, which no request reaches. It now passes over that one folder, and still searches the versions and unfinished uploads.
+A kill is not a power cut, so only the simulation loses unsynced writes, apart from the inputs that the script cuts short. Nothing counted how many kills fell within a splice.
 
 A restore does not ask about a shard's *last* tails if they are missing, since it cannot tell them from ones that were never sent. Only `REPORTS UNTIL` shows it, even for a shard that has split and whose children are whole.
 
