@@ -135,7 +135,8 @@ impl Peers {
                 true => HELPED_DOWN_TO,
                 false => HELPED_FROM,
             };
-            self.is_helped = (used - before) * 100 > (now - then) * percent;
+            // A process that is resumed from a snapshot counts its time afresh.
+            self.is_helped = used.saturating_sub(before) * 100 > (now - then) * percent;
         }
     }
 
