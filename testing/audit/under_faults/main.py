@@ -15,6 +15,7 @@ sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2]
 
 import episodes
 import firmware
+import light
 import upgrade
 from forgeries import examine
 from group import BINARY, verdict
@@ -40,6 +41,7 @@ def main():
     # `booted` does nothing without `--restore disks`, which doubles the run. The storms of restores have that fault too.
     # `alike` is off since only unique payloads show which report was lost or moved. The storms have `--alike` too.
     # `copies` is off since it needs the previous release's source. See journal/promises-with-copies-and-quick-failover.md.
+    # `light` is off since that setting is. See journal/promises-with-light-voters-and-a-relay.md.
     parser.add_argument(
         "--also",
         nargs="+",
@@ -55,6 +57,8 @@ def main():
             "local",
             "alike",
             "copies",
+            "light",
+            "savings",
             *KINDS,
         ],
         default=[],
@@ -128,8 +132,11 @@ def main():
         stage.has_retention = (
             stage.dice.random() < 0.7 and options.patience == 1 and "clocks" not in options.also
         )
+        light.count_savings(stage)
         if options.upgrade:
             upgrade.roll(stage)
+        else:
+            light.turn_on(stage)
         stage.storm(
             options.seconds,
             retention=stage.has_retention,
@@ -150,6 +157,7 @@ def main():
         stage.settle()
         if options.restore != "none":
             lose_and_restore(stage, options.restore)
+            light.turn_on(stage)
             stage.storm(options.seconds / 3)
             stage.settle()
     except Stuck as stuck:
@@ -159,6 +167,7 @@ def main():
     for client in stage.clients:
         client.kill()
     stage.stop_followers()
+    light.say_savings(stage)
     stage.record("last_status", status=stage.g.status())
     stage.kill(*list(stage.g.servers))
     for path in glob.glob(f"{stage.root}/*.log"):

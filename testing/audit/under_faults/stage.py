@@ -492,6 +492,9 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
             self.run("compact", timeout=5)
         elif kind == "redundancy" and dice.random() < 0.4:
             self.run("redundancy", dice.choice(["coded", "coded", "five-copies"]), timeout=10)
+            if "light" in self.options.also:
+                time.sleep(dice.uniform(0, 4))
+                self.run("redundancy", "light", timeout=10)
 
     def tend_servers(self, dice):
         kind = dice.choice(
@@ -574,9 +577,14 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         """Then it waits for every fault and every command to end."""
         ends, seed, self.calm_since, self.lull = now() + seconds, self.dice.random(), None, False
 
+        def wait_out_a_calm():
+            """Light voters rest only once nothing has happened for 2 s. So 10 s in 20 begin nothing, and then all does."""
+            if "light" in self.options.also and (phase := (now() - ends + seconds) % 20) > 10:
+                time.sleep(20 - phase)
+
         def repeat(work, rest, n):
             dice = random.Random(f"{seed} {n}")
-            while time.sleep(dice.uniform(0, rest)) or now() < ends:
+            while time.sleep(dice.uniform(0, rest)) or wait_out_a_calm() or now() < ends:
                 try:
                     work(dice)
                 except Refused:

@@ -4,6 +4,7 @@ that an earlier release has founded is first upgraded to the previous one."""
 import random
 import time
 
+import light
 from group import BINARY
 from previous_release import PREVIOUS, previous
 from world import spawn
@@ -83,6 +84,8 @@ def installing(binary, share):
 def finalise(stage):
     with stage.enrolling:
         stage.insist("upgrade", "--finalise", "--unprotected")
+    if stage.g.binary == BINARY:
+        light.turn_on(stage)
     lose_leaders(stage)
 
 
