@@ -15,7 +15,7 @@ A fleet of phones or bought trackers could not be sent a command, and its backlo
 | Who turns a date into an age? | The leader, as it saves the report | The server that was called: a part may wait there for a leader, and would be dated late |
 
 **A wrong guess:** that the key in `root.pem` is the one which vouches for senders. It is another, derived from the same secret, and the first bridge rejected every command.
-Nothing in a gateway's credentials binds the two, so the bridge takes the root from a server at its first start, prints it, and afterwards follows only its successors. A server that was stolen before that start could give a false one.
+Nothing in a gateway's credentials binds the two, so the bridge takes the root from a server at its first start, prints it, and afterwards follows only its successors. A server that was stolen before that start could give a false one, so [credentials now have the root](a-second-look-at-access-and-commands.md).
 
 ## Cost at two million vehicles
 
@@ -33,4 +33,4 @@ That run also stood still for 20 s after the restart, when the bridge had only t
 - The bridge fetches for a tracker that is away, since MQTT does not say who is connected.
 - A tracker that cannot publish a result blocks its mailbox until each command expires.
 - A gateway cannot say that a report has overtaken others, so its last report is always the vehicle's latest.
-- No storm and no run of the recorder has a gateway that fetches. `gateways/gateway_relays_only_its_own_commands.py` and `gateways/bridge_carries_commands_and_dates.py` are scripted, with a split and crashes, and no restore.
+- No storm and no run of the audit's recorder has a gateway that fetches. `gateways/commands_under_faults.py` has a record and a judge of its own.

@@ -21,7 +21,7 @@ Reasons are logged only where the text is our own. A parser's message may quote 
 | The ordinary log | Its queue has 8,192 lines, and journald limits a unit's rate, so reads would push out warnings |
 | The data directory | It would need no setting, but storage owns that folder and its space |
 | A replicated log | Each read would become a write on five disks |
-| **A file or standard output, with its own thread and buffer** | A call appends to memory. The unit, the image and `up` name a place. A bare `wrenfield server` has none, and logs changes as before |
+| **A file or standard output, with its own thread and buffer** | A call appends to memory. The unit, the image and `up` name a place. A bare `wrenfield server` [writes beside its configuration](a-second-look-at-access-and-commands.md#the-audit-log-of-a-bare-server) |
 
 When the buffer is full we lose lines and say how many. Refusing calls instead would let a full log disk stop gateways' acks and revocations. Changes have a second 8 MiB, so that a flood of reads cannot hide one.
 

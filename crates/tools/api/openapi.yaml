@@ -420,7 +420,7 @@ paths:
     get:
       operationId: commandTotals
       summary: Count one command's vehicles by state, over the whole fleet
-      description: A sender is told only of its own. It needs group version 4, and an answer from every shard.
+      description: A sender is told only of its own. It needs group version 4, and an answer from every shard. It may leave out vehicles whose mailboxes have forgotten the command, as `docs/commands.md` says, so compare the sum with the number that you queued.
       parameters: [{ name: id, in: path, required: true, schema: { $ref: "#/components/schemas/CommandId" } }]
       responses:
         "200":

@@ -1200,3 +1200,50 @@ fn a_new_command_that_a_slow_clock_dates_before_a_loss_is_shown_as_held_until_it
     world.act_on(0, Action::Release, None);
     assert_eq!(states(&mut world, 0), [State::Queued]);
 }
+
+/// Bug 3543.
+#[test]
+fn totals_count_the_letters_that_grow_old_while_their_shard_is_splitting() {
+    // Each page of the split then has one session.
+    let shape = Shape {
+        flush_bytes: 8 << 10,
+        ..Shape::calm(3, 2, 2400)
+    };
+    let mut world = World::new(35, shape);
+    world.take_commands();
+    world.run_until_whole(TIMEOUT);
+    let parent = world.shard_of(0);
+    let all = Vec::from_iter((0..2400).filter(|it| world.shard_of(*it) == parent));
+    report(&mut world, all.clone());
+    let vehicles = &all[..200];
+    let mut ids = Vec::new();
+    for nth in 0..32 {
+        let sending = world.sign_command(vehicles.to_vec(), "mode", &[nth], HOUR);
+        submit(&mut world, &sending);
+        ids.push(sending.heading.id);
+    }
+    // The end of each of these pushes the first setting out of its mailbox. One ends every 50 ms.
+    let first_ends = world.now() + 60 * SECOND;
+    for (nth, &vehicle) in (0..).zip(vehicles) {
+        let life = first_ends - world.now();
+        let sending = world.sign_command([vehicle], "mode", b"", life + SECOND * nth / 20);
+        assert_eq!(submit(&mut world, &sending), [None]);
+    }
+    world.run_for(first_ends - world.now());
+    split_shard_of(&mut world, 0);
+    world.run_for(20 * SECOND);
+
+    let shards = std::collections::BTreeSet::from_iter(all.iter().map(|it| world.shard_of(*it)));
+    let count = |shard| {
+        let (id, only_from) = (ids[0], None);
+        let request = server::ShardRequest::CountCommand { id, only_from };
+        match world.answer_to(Request::AtShard(shard, request.into())) {
+            Ok(server::Answer::OfShard(server::ShardAnswer::Counts(it))) => it,
+            other => panic!("{other:?}"),
+        }
+    };
+    let counts = Vec::from_iter(shards.into_iter().map(count));
+    assert!(counts.iter().all(|it| it.kept.is_empty()));
+    let total = mail::ShardCounts::sum(counts);
+    assert_eq!(total, [(State::Replaced, 200)].into());
+}

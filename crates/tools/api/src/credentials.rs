@@ -37,6 +37,8 @@ pub const REVOKED_FILE: &str = "revoked.txt";
 /// The id, in hex, of the one group whose servers the holder believes. Without it, that is the group in its own
 /// certificate. A credential that is to go on working after a restore needs the new group's.
 pub const GROUP_FILE: &str = "group.id";
+/// A gateway's copy of a [`wire::SignedHandshakeKey`]. It names the root that vouches for senders, and its successor.
+pub const HANDSHAKE_KEY_FILE: &str = "handshake-key.json";
 /// The first series' group secret, in hex. Only the founding servers have it.
 pub const GROUP_SECRET_FILE: &str = "group.secret";
 

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use api::{Ended, Identity, Scope};
+use api::{Ended, Identity, Scope, credentials::HANDSHAKE_KEY_FILE};
 use directory::{Credential, CredentialList, Signed};
 
 use crate::{
@@ -110,6 +110,9 @@ impl Authority {
                     pass_key: founding.pass_key.clone(),
                 };
                 files::write_secret_json(&folder.join(DELEGATION_FILE), &delegation)?;
+            }
+            Identity::Gateway(_) => {
+                files::write_secret_json(&folder.join(HANDSHAKE_KEY_FILE), self.handshake_key())?;
             }
             Identity::Provisioner(_) => {
                 files::write_secret_json(&folder.join(FOUNDING_FILE), founding)?;

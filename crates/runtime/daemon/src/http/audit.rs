@@ -16,16 +16,14 @@ use axum::{
     response::Response,
 };
 use serde::{Serialize, Serializer};
-use tracing::info;
 
 use super::audit_file::AuditFile;
 
-/// Gateways save reports with it, as often as vehicles would.
-const BATCHES: &str = "/v1/batches";
+/// These would crowd out the changes. Gateways make two of them as often as vehicles would, and the third only reads.
+const ROUTINE: [&str; 3] = ["/v1/batches", "/v1/commands/relay", "/v1/commands/status"];
 
 pub struct Audit {
     pub server: Identity,
-    /// Without one, the ordinary log is told of changes alone.
     pub file: Option<AuditFile>,
 }
 
@@ -143,10 +141,9 @@ impl Entry {
 impl Drop for Entry {
     fn drop(&mut self) {
         let (Trail { audit, origin }, call) = (&*self.trail, self.call.as_ref());
-        let would_change = call.is_some_and(|(method, uri)| !method.is_safe() && uri != BATCHES);
-        if audit.file.is_none() && !would_change {
+        let Some(file) = &audit.file else {
             return;
-        }
+        };
         let line = Line {
             time: SystemTime::now(),
             origin,
@@ -158,17 +155,13 @@ impl Drop for Entry {
             reason: self.reason.as_deref(),
             ms: self.began.elapsed().as_millis() as u64,
         };
-        match &audit.file {
-            Some(file) => file.push(&encode(&line), would_change && line.result != "refused"),
-            None => info!(
-                who = origin.caller,
-                method = line.method,
-                path = call.map(|it| it.1.path()),
-                result = line.result,
-                "admin call"
-            ),
-        }
+        let is_a_change = call.is_some_and(|(method, uri)| would_change(method, uri));
+        file.push(&encode(&line), is_a_change && line.result != "refused");
     }
+}
+
+fn would_change(method: &Method, uri: &Uri) -> bool {
+    !method.is_safe() && !ROUTINE.contains(&uri.path())
 }
 
 fn encode(line: &impl Serialize) -> Vec<u8> {
@@ -201,6 +194,19 @@ impl serde_json::ser::Formatter for PrintableAscii {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 3545.
+    #[test]
+    fn no_call_that_a_reader_or_a_gateway_repeats_takes_the_room_for_changes() {
+        let targets = [
+            "/v1/commands/status",
+            "/v1/commands/relay",
+            "/v1/batches?x",
+            "/v1/commands",
+        ];
+        let are_changes = targets.map(|it| would_change(&Method::POST, &Uri::from_static(it)));
+        assert_eq!(are_changes, [false, false, false, true]);
+    }
 
     #[test]
     fn a_callers_text_stays_text() {

@@ -133,6 +133,7 @@ impl Mqtt {
                 group,
                 root: TrustedRoot::open(
                     &journal.with_added_extension("root"),
+                    &self.target.credentials(paths),
                     directory.handshake_key,
                 )?,
                 commands,

@@ -1,6 +1,11 @@
 //! `server` and `router`: the parts of a group, each run from its configuration file.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    fs::File,
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
 
 use authority::Paths;
 
@@ -23,9 +28,8 @@ pub struct Server {
     // anyone who reaches the port may ask. Turn it on behind a balancer. See journal/a-cloud-with-no-bgp.md.
     #[arg(long, value_name = "IP:PORT", env = "WRENFIELD_HEALTH_LISTEN")]
     health_listen: Option<SocketAddr>,
-    /// Write a line of JSON for every call to the API to this file, or with `-` to standard output
-    // It records reads and refusals too. Off by default, since it needs a place that can take a megabyte a second. The
-    // unit, the manifests and `up` turn it on. See journal/the-audit-log.md.
+    /// Write a line of JSON for every call to the API to this file, or with `-` to standard output [default:
+    /// server.audit.jsonl beside server.toml, or standard output if that cannot be written]
     #[arg(long, value_name = "FILE", env = "WRENFIELD_AUDIT_LOG")]
     audit_log: Option<PathBuf>,
     /// Only check the configuration, the credentials and the founding file. This is safe while it runs
@@ -42,7 +46,7 @@ impl Server {
         let mut config = daemon::Config::load(&self.config)?;
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
         config.runtime_dir = self.runtime_dir.or(config.runtime_dir);
-        (config.health_listen, config.audit_log) = (self.health_listen, self.audit_log);
+        config.health_listen = self.health_listen;
         crate::mounts::refuse_if_unmounted(&config.data_dir)?;
         if self.check {
             daemon::check(&config)?;
@@ -53,9 +57,20 @@ impl Server {
             );
             return Ok(());
         }
+        config.audit_log = Some((self.audit_log).unwrap_or_else(|| usual_audit_log(&self.config)));
         self.logging.start()?;
         keep_freed_memory();
         Ok(daemon::run(config)?)
+    }
+}
+
+/// A server that is told nothing must still record every call. See journal/the-audit-log.md.
+fn usual_audit_log(config: &Path) -> PathBuf {
+    let (file, mut options) = (config.with_extension("audit.jsonl"), File::options());
+    options.read(true).append(true).create(true).mode(0o640);
+    match config.is_file() && options.open(&file).is_ok() {
+        true => file,
+        false => "-".into(),
     }
 }
 

@@ -32,6 +32,8 @@ const BATCH_BYTES: u64 = 100;
 pub const PENDING_LETTER_BYTES: u64 = LETTER_BYTES + MAX_RESULT_BYTES as u64;
 /// A first number takes 9 bytes that are not counted. This keeps them to 4 MiB, which a checkpoint has to spare.
 const MAX_FIRST_NUMBERS: usize = (4 << 20) / 9;
+/// With this many in one shard, a command is a rollout.
+const MANY_LETTERS: u32 = 8;
 /// A page of a split stops after the session that takes its mail beyond this.
 const PAGE_BYTES: u64 = 128 << 10;
 
@@ -51,6 +53,9 @@ pub struct Mailboxes {
     pub stops: Stops,
     #[serde(skip)]
     totals: Totals,
+    /// How many letters have each id, in whatever batches.
+    #[serde(skip)]
+    letters_by_id: BTreeMap<CommandId, u32>,
 }
 
 /// Some mailboxes, as [`Mailboxes`] encodes them. Its counts are not to be believed.
@@ -331,7 +336,7 @@ impl Batch {
     }
 
     pub fn is_for_many(&self) -> bool {
-        self.letters >= 8
+        self.letters >= MANY_LETTERS
     }
 
     pub fn bytes_of(heading: &Heading, payload: &[u8]) -> u64 {
@@ -398,6 +403,11 @@ impl Mailboxes {
                 ..letter.progress.clone()
             },
         }
+    }
+
+    /// Whether many mailboxes have the command, though a slow rollout may have brought it to one at a time.
+    pub fn is_for_many(&self, id: CommandId) -> bool {
+        self.letters_by_id.get(&id) >= Some(&MANY_LETTERS)
     }
 
     /// Of the letters with this id. It looks at every batch.
@@ -615,6 +625,7 @@ impl Mailboxes {
     fn count(&mut self, letter: &Letter) {
         let batch = self.batches.get_mut(&letter.batch).expect("it has one");
         batch.letters += 1;
+        *self.letters_by_id.entry(batch.heading.id).or_default() += 1;
         batch.states[letter.progress.outward_state() as usize] += 1;
         batch.pending += u32::from(letter.is_pending());
         self.totals.pending += u64::from(letter.is_pending());
@@ -625,6 +636,11 @@ impl Mailboxes {
     fn uncount(&mut self, letter: &Letter) {
         let batch = self.batches.get_mut(&letter.batch).expect("it has one");
         batch.letters -= 1;
+        let id = batch.heading.id;
+        match self.letters_by_id.get_mut(&id).expect("it was counted") {
+            1 => _ = self.letters_by_id.remove(&id),
+            more => *more -= 1,
+        }
         batch.states[letter.progress.outward_state() as usize] -= 1;
         batch.pending -= u32::from(letter.is_pending());
         self.totals.pending -= u64::from(letter.is_pending());

@@ -100,6 +100,10 @@ impl Totals {
             !totals.states.is_empty(),
             "no mailbox has {id}, or remembers it"
         );
+        eprintln!(
+            "found for {}; if it was queued for more, their mailboxes have forgotten it",
+            crate::text::count(totals.states.values().sum::<u64>(), "vehicle")
+        );
         match self.json {
             true => println!("{}", serde_json::to_string(&totals)?),
             false => Tally::of_totals(totals.states).print(),

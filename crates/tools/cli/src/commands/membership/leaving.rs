@@ -235,7 +235,7 @@ impl Remove {
             self.suggest_recover(id);
             if by_root.is_none() {
                 eprintln!(
-                    "while the control group has no leader, a removal needs the root key, which is not in this folder"
+                    "while the control group has no leader, a removal needs the root key, which is not in this folder or lacks its passphrase"
                 );
             }
         }

@@ -110,7 +110,7 @@ impl Leader {
     }
 
     /// `None` unless the shard has closed.
-    fn has_handed_over(&self, session: SessionId, cx: &Context) -> Option<bool> {
+    pub(super) fn has_handed_over(&self, session: SessionId, cx: &Context) -> Option<bool> {
         let Stage::Closed {
             bucket, children, ..
         } = self.stage

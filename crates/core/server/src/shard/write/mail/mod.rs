@@ -186,7 +186,10 @@ impl Leader {
                 steps.push((letter.batch, Step::End(State::Revoked)));
             }
         }
-        self.forget_old_letters(session, view);
+        // Until the child has its copy, neither would count a letter that was forgotten here.
+        if self.has_handed_over(session, cx) != Some(false) {
+            self.forget_old_letters(session, view);
+        }
         for (batch, step) in steps {
             self.take_step(session, batch, step, view);
         }

@@ -57,7 +57,8 @@ impl Leader {
             &heading.sender.name,
             self.mail.boxes.marks.tallies.get(&heading.id),
         );
-        let is_counted = (all.is_some() || batch.is_for_many()) && !batch.has_no_sender();
+        let is_for_many = all.is_some() || self.mail.boxes.is_for_many(heading.id);
+        let is_counted = is_for_many && !batch.has_no_sender();
         let ours = (all.into_iter().flatten()).find(|it| it.is_of(sender, bucket));
         let so_far = ours.and_then(|it| it.counts.get(&state).copied());
         (is_counted && self.ledger.version >= GroupVersion::V4).then(|| {
