@@ -9,7 +9,7 @@ Someone who wrote none of it tested [issuers, expiry and passphrases](issuers-ex
 | 3540 | A bare `wrenfield server` recorded no read and no refused connection | It writes beside its configuration | `access/bare_server_audits_every_call.py` |
 | 3541 | At its first start the bridge took a server's word for the root, and checked no signature. A server could give the true root, which is all that an operator was told to compare, with a successor of its own. That key could vouch for any sender | A gateway's credentials have the root's statement. Without one, the server's must be signed by the root that is printed | `gateways/bridge_is_told_a_false_root.py` |
 | 3542 | Totals gave 10 for a rollout to 20 vehicles at `--rate 10`, and said nothing. Only a call with 8 vehicles of a shard was counted once it was forgotten | A shard counts letters by id, whatever calls brought them. `command totals` says how many it found | `mailboxes/totals_of_a_slow_rollout.py` |
-| 3543 | Totals lacked the letters that a parent forgot after it had closed, and before its child had copied them | It forgets nothing until that child is open | `totals_count_the_letters_that_grow_old_while_their_shard_is_splitting`, in simulation |
+| 3543 | Totals gave 197 of 200. They lacked the letters that a parent forgot after it had closed, and before its child had copied them | It forgets nothing until that child is open | `totals_count_the_letters_that_grow_old_while_their_shard_is_splitting`, in simulation |
 | 3545 | A reader's `POST /v1/commands/status` and a gateway's relays took the audit log's room for changes, at up to 19 kB a line, so reads could hide a change while the disk was stuck | They count as reads | Found by reading. Its unit test is of the new rule only |
 
 [Bug 3544](bug-3544-cancels-use-up-the-reserve.md) is open. Totals can still be short for a command that fewer than 8 mailboxes of a shard had, or after 1,024 later rollouts.
@@ -32,7 +32,7 @@ The second kind of line, in the ordinary log, is gone. Servers that the lab star
 
 | Promise | How it was tried |
 |---|---|
-| A gateway sees and finishes only its own vehicles' commands. None is given after its receipt was confirmed, or after a cancel succeeded. They come in order, `failed` stays `failed`, and totals add up and never go back | `gateways/commands_under_faults.py` records every answer while servers are killed and paused and shards split. RUNS |
+| A gateway sees and finishes only its own vehicles' commands. None is given after its receipt was confirmed, or after a cancel succeeded. They come in order, `failed` stays `failed`, and totals add up and never go back | `gateways/commands_under_faults.py` records every answer while servers are killed and paused and shards split. Three runs, of 60 to 90 s of faults, had 2,955 commands, 3,278 fetches, 570 totals and 11 splits. Its judge rejects six doctored records |
 | The bridge publishes no finished command after a restore, and follows a new root | `gateways/delegates_through_a_roll_and_a_restore.py` |
 | What an issuer gave survives a restore, and ends with the root that made the issuer | The same |
 | `restore` refuses a locked key, and writes no plain one | The same |

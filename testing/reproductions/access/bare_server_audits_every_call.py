@@ -50,7 +50,8 @@ for folder, method, path, body in (
         told[method, path, need(call(group, 1, folder, method, path, body)[0], f"an answer to {path}")] += 1
 hang_up(reader, "GET /v1/vehicles/\u202eé HTTP/1.1\r\nConnection: close\r\n\r\n".encode())
 hang_up(reader, b"\x1b[2J nonsense\r\n\r\n")
-hang_up(sender, b"POST /v1/commands/cancel HTTP/1.1\r\nContent-Length: 90\r\n\r\n{")
+head = b"POST /v1/commands/cancel HTTP/1.1\r\nContent-Type: application/json\r\n"
+hang_up(sender, head + b"Content-Length: 90\r\n\r\n{")
 with group.paused(2, 3, 4, 5):
     hang_up(sender, b"GET /v1/commands/" + b"0" * 32 + b"/totals HTTP/1.1\r\n\r\n")
 call(group, 1, reader, "GET", "/last")

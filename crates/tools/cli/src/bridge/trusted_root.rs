@@ -49,8 +49,8 @@ impl TrustedRoot {
         // Or it would reject every command, which cannot be undone. A server may be one root behind.
         ensure!(
             [given.root, given.successor].contains(&trusted.key.root),
-            "a server gave a root that the bridge does not trust. If this is another group, or it has had two new roots since \
-             the bridge last ran, issue the gateway's credentials again and delete {}",
+            "a server gave a root that the bridge does not trust, and may be stolen. If this is another group, or it has had \
+             two new roots since the bridge last ran, issue the gateway's credentials again and delete {}",
             path.display()
         );
         trusted.save()?;
