@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use server::{Counters, ReturnPath};
+use server::{Counters, Dropped, ReturnPath};
 
 /// How much of the loop's time the socket's buffer holds, and how much of that is read in a turn.
 const BUFFER: Duration = Duration::from_millis(250);
@@ -13,6 +13,15 @@ pub struct Capacity {
     /// Of one report each. A quarter of that time goes on reading the packet, which is all that a refusal costs.
     pub packets_per_s: u32,
     pub disk_bytes_per_s: u64,
+}
+
+/// What else takes the time of a server that has a [`Capacity`], in quarters of a packet's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Prices {
+    /// Sealing and sending it, besides reading its packet.
+    pub refusal: u64,
+    /// One that is not refused, at the server that was called.
+    pub query: u64,
 }
 
 impl Capacity {
@@ -30,7 +39,7 @@ impl Capacity {
 pub(crate) struct Socket {
     /// Each with when it arrived.
     waiting: VecDeque<(Duration, ReturnPath, Vec<u8>)>,
-    work_paid_for: u64,
+    paid_for: [u64; 3],
 }
 
 impl Socket {
@@ -65,9 +74,21 @@ impl Socket {
     }
 
     /// How long the turn that has just ended takes.
-    pub fn pay(&mut self, counters: &Counters, capacity: Option<Capacity>) -> Duration {
-        let work = counters.datagrams + 2 * counters.acks + counters.reports_saved;
-        let unpaid = work - std::mem::replace(&mut self.work_paid_for, work);
+    pub fn pay(
+        &mut self,
+        counters: &Counters,
+        capacity: Option<Capacity>,
+        prices: Prices,
+    ) -> Duration {
+        let refusals = counters.dropped.get(&Dropped::Busy).copied().unwrap_or(0);
+        let done = [
+            counters.datagrams + 2 * counters.acks + counters.reports_saved,
+            refusals,
+            counters.queries.saturating_sub(counters.queries_refused),
+        ];
+        let paid_for = std::mem::replace(&mut self.paid_for, done);
+        let [work, refusals, queries] = [0, 1, 2].map(|it| done[it].saturating_sub(paid_for[it]));
+        let unpaid = work + prices.refusal * refusals + prices.query * queries;
         capacity.map_or(Duration::ZERO, |it| it.reading() * unpaid as u32)
     }
 }

@@ -49,7 +49,7 @@ mod world;
 mod written;
 mod zones;
 
-pub use capacity::Capacity;
+pub use capacity::{Capacity, Prices};
 pub use disk::{Calls, Damage, DiskFault, Effect};
 pub use faults::{Fault, OnDisk};
 pub use growth::{Grown, grow};

@@ -46,6 +46,7 @@ mod restarts;
 mod restores;
 mod rivals;
 mod salvage;
+mod shared_overloads;
 mod slow_servers;
 mod small_queries;
 mod splits;

@@ -56,8 +56,9 @@ pub use retry_budget::RetryBudget;
 pub use roll_call::RollCall;
 pub use shard_request::{ShardAnswer, ShardRequest};
 pub use status::{
-    ArchiveProgress, ErasureStatus, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
-    OutstandingErasure, Resource, Rollback, ServerStatus, ShardStage, Slowness, TurnedAway,
+    ArchiveProgress, CpuStatus, ErasureStatus, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
+    OutstandingErasure, Pressure, Resource, Rollback, ServerStatus, ShardStage, Slowness,
+    TurnedAway,
 };
 pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, Departure, DiskStatus, ProbeStep, Probed,

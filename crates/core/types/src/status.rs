@@ -69,6 +69,28 @@ pub enum Resource {
     Handshakes,
 }
 
+/// How short a server's loop is of CPU. At each step, more gives way to reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pressure {
+    /// It spends what is left on shorter waits.
+    #[default]
+    Spare,
+    /// It seldom sleeps, so batches grow longer and callers' new connections are paced.
+    Short,
+    /// Reports are waiting as well, so queries are rationed.
+    Full,
+}
+
+/// How a server's loop is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuStatus {
+    /// What is giving way.
+    pub pressure: Pressure,
+    /// How much of the time that it lately wanted a core it had none.
+    pub withheld_percent: u8,
+}
+
 impl From<Slowness> for Health {
     fn from(cause: Slowness) -> Self {
         match cause {
@@ -156,6 +178,9 @@ pub struct ServerStatus {
     /// `None` while it has enough of everything.
     #[serde(default, with = "directory::since_v4::hint")]
     pub limited_by: Option<Resource>,
+    /// By these the control group judges whether a site can do without a server that is slow.
+    #[serde(default, with = "directory::since_v4::hint")]
+    pub cpu: CpuStatus,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
     /// Reports are dated by what most of these agree on.

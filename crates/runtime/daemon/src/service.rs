@@ -185,7 +185,7 @@ impl<'p> Service<'p> {
             let cpu = self.process.pacer.cpu_time();
             self.server.on_cpu_time(now, cpu);
             self.peers.on_cpu_time(now, cpu.used);
-            self.process.api.pace_dials(self.server.needs_the_cpu());
+            self.process.api.pace_dials(self.server.pressure());
             (self.server).on_bytes_copied(self.storage.copy_source().bytes_copied());
             (self.server).on_copies(self.storage.copy_source().take_uncounted());
         }

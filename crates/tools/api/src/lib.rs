@@ -49,10 +49,11 @@ pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     Alarm, AlarmStatus, ArchiveProbe, ArchiveProgress, BackupDelay, BadName, BatchedReport,
-    BetweenSites, Check, Cursor, Departure, Dropped, Ending, Erased, ErasureStatus, FeedPage, Gap,
-    GroupStatus, Health, Histogram, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing,
-    Name, Names, ProbeStep, Probed, Purpose, Refusal, Resource, RollCall, Rollback, Scrub,
-    ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway, WorkshopRefusal,
+    BetweenSites, Check, CpuStatus, Cursor, Departure, Dropped, Ending, Erased, ErasureStatus,
+    FeedPage, Gap, GroupStatus, Health, Histogram, HistoryStatus, InitialVoters, KeyRecord,
+    LogStatus, Missing, Name, Names, Pressure, ProbeStep, Probed, Purpose, Refusal, Resource,
+    RollCall, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start, Summary, TurnedAway,
+    WorkshopRefusal,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -6,6 +6,7 @@
 mod changes;
 mod draft;
 mod leader;
+mod relief;
 mod slow_cap;
 mod splits;
 mod withheld;

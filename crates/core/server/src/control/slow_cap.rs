@@ -4,10 +4,11 @@
 //! given ahead of need, in every answer to a check-in, since a slow server could not ask in time. So
 //! servers that fall slow within the same second can pass the cap, until their check-ins are answered.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, ServerId};
 
+use super::relief::Relief;
 use crate::{Health, ServerStatus};
 
 #[derive(Default)]
@@ -16,11 +17,16 @@ pub(crate) struct Cap {
     slow: Vec<ServerId>,
     /// `None` until it is known who is present.
     room: Option<usize>,
+    relief: Relief,
 }
 
 impl Cap {
     /// Takes a check-in, and says whether that server may be out.
     pub fn admits(&mut self, server: ServerId, status: &ServerStatus, layout: &Layout) -> bool {
+        if self.relief.keeps_in(server, status) {
+            self.slow.retain(|&it| it != server);
+            return false;
+        }
         self.slow
             .retain(|&it| it != server || status.slow.is_some());
         let place = self
@@ -39,8 +45,10 @@ impl Cap {
         &mut self,
         present: impl Iterator<Item = (ServerId, &'a ServerStatus)>,
         layout: &Layout,
+        now: Duration,
     ) {
         let present = BTreeMap::from_iter(present);
+        self.relief.review(&present, layout, now);
         self.slow.retain(|server| present.contains_key(server));
         let able = present
             .values()

@@ -2,10 +2,17 @@
 //!
 //! Time that the loop waits for a core counts as well as time that it runs. So it is short whether its own load, its
 //! other threads, another process or the machine's host has taken the room.
+//!
+//! | Pressure | When | What gives way |
+//! |---|---|---|
+//! | Short | The loop seldom sleeps | Short batches, and callers' new connections |
+//! | Full | Input is also late, or fresh reports are being refused | Queries, down to their [floor](super::ration) |
 
 use std::time::Duration;
 
-use types::Resource;
+use types::{CpuStatus, Pressure, Priority, Resource};
+
+use super::QueueDelay;
 
 /// One reading covers at least this, and counts for no more, so that a pause of the process is not a shortage.
 const WINDOW: Duration = Duration::from_millis(100);
@@ -22,6 +29,12 @@ const SPARE_BELOW: Shares = Shares {
     waiting: 0.125,
 };
 
+/// Likewise for the share that is withheld, if the loop was awake throughout. One that sleeps learns nothing of it.
+const WITHHELD_WEIGHT: f32 = 1.0 / 12.0;
+/// Reports are waiting once input has been later than queries may make it for this long. Fresh ones are refused only
+/// after half as long again.
+const BURST: Duration = Duration::from_millis(500);
+
 /// Of the time that has passed.
 #[derive(Clone, Copy, Default)]
 struct Shares {
@@ -31,17 +44,38 @@ struct Shares {
 }
 
 impl Shares {
+    fn follow(&mut self, reading: Self, weight: f32) {
+        self.awake += (reading.awake - self.awake) * weight;
+        self.waiting += (reading.waiting - self.waiting) * weight;
+    }
+
     fn pass(self, limits: Self) -> bool {
         self.awake > limits.awake || self.waiting > limits.waiting
     }
 }
 
-#[derive(Default)]
 pub(crate) struct CpuPressure {
     /// When the present window began, and for how long the loop had then run and waited.
     began: Option<[Duration; 3]>,
     smoothed: Shares,
+    /// Of the time that it has lately been awake, the share that it waited.
+    withheld: f32,
     is_short: bool,
+    input: QueueDelay,
+    are_reports_waiting: bool,
+}
+
+impl Default for CpuPressure {
+    fn default() -> Self {
+        Self {
+            began: None,
+            smoothed: Shares::default(),
+            withheld: 0.0,
+            is_short: false,
+            input: QueueDelay::new(Priority::SmallAnswers.target(), BURST),
+            are_reports_waiting: false,
+        }
+    }
 }
 
 impl CpuPressure {
@@ -54,17 +88,47 @@ impl CpuPressure {
             return;
         }
         self.began = Some(reading);
-        let smooth = |share: &mut f32, part: Duration| {
-            *share += (part.div_duration_f32(passed).min(1.0) - *share) * WEIGHT;
+        let shares = Shares {
+            awake: (used + waited).div_duration_f32(passed).min(1.0),
+            waiting: waited.div_duration_f32(passed).min(1.0),
         };
-        smooth(&mut self.smoothed.awake, used + waited);
-        smooth(&mut self.smoothed.waiting, waited);
+        self.smoothed.follow(shares, WEIGHT);
+        // A long freeze counts for more here, since vehicles are better off without a server that keeps having them.
+        let weight = (WITHHELD_WEIGHT * passed.div_duration_f32(WINDOW)).min(0.5);
+        self.withheld += (shares.waiting - self.withheld * shares.awake) * weight;
         let limits = if self.is_short {
             SPARE_BELOW
         } else {
             SHORT_ABOVE
         };
         self.is_short = self.smoothed.pass(limits);
+    }
+
+    /// Takes how long this turn's input has waited, and when a fresh report was last refused, for whatever reason.
+    pub fn on_turn(&mut self, waited: Duration, refused_at: Option<Duration>, now: Duration) {
+        self.input.observe(waited, now);
+        self.are_reports_waiting =
+            self.input.is_standing(now) || refused_at.is_some_and(|at| now < at + BURST);
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        match (self.is_short, self.are_reports_waiting) {
+            (false, _) => Pressure::Spare,
+            (true, false) => Pressure::Short,
+            (true, true) => Pressure::Full,
+        }
+    }
+
+    pub fn status(&self) -> CpuStatus {
+        CpuStatus {
+            pressure: self.pressure(),
+            withheld_percent: (100.0 * self.withheld) as u8,
+        }
+    }
+
+    /// Whether it would become short now, if it were not already.
+    pub fn is_still_short(&self) -> bool {
+        self.smoothed.pass(SHORT_ABOVE)
     }
 
     pub fn is_short(&self) -> bool {

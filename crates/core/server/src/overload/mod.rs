@@ -9,8 +9,10 @@ mod delay;
 mod gate;
 mod query_gate;
 mod queue;
+mod ration;
 mod refusals;
 mod shedder;
+mod turns;
 mod waitlist;
 mod window;
 
@@ -22,8 +24,9 @@ pub(crate) use query_gate::{Pass, QueryGate};
 pub use queue::Queue;
 pub(crate) use refusals::Refusals;
 pub(crate) use shedder::Shedder;
+pub(crate) use turns::{Claim, Turns};
 pub use types::RetryBudget;
-pub(crate) use waitlist::Waitlist;
+pub(crate) use waitlist::{MAX_FRESH_WAIT, Waitlist};
 pub(crate) use window::Window;
 
 /// What a report that a query handles counts for besides its payload, which may be a single byte.

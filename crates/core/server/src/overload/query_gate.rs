@@ -1,14 +1,15 @@
 //! Refuses a query at the server that was called, if its shard would refuse it or reports are waiting for this loop.
 //!
 //! A backlog keeps a loop busy, but gives way at [`BULK_LAG`]. So queries go ahead of it, and give way only if input
-//! still waits far longer than that. They then keep a share of the loop's work, which is a floor that suits any machine.
+//! still waits far longer than that. They then keep a share of the loop's work, which suits any machine.
+//! If that is still too much, and the CPU is full, they are [rationed](super::ration).
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use directory::LogId;
-use types::{Answer, BULK_LAG, QueryKind, Refusal, Throttle};
+use types::{Answer, BULK_LAG, Pressure, QueryKind, Refusal, Throttle};
 
-use super::QueueDelay;
+use super::{QueueDelay, ration::Ration};
 
 /// Input may wait for longer than twice [`BULK_LAG`] for this long, as it does behind a flush, and nothing is refused.
 const BURST: Duration = Duration::from_millis(750);
@@ -22,6 +23,7 @@ const REFUSALS_LINGER: Duration = Duration::from_secs(1);
 pub(crate) struct QueryGate {
     throttles: BTreeMap<(LogId, QueryKind), Throttle>,
     input: QueueDelay,
+    ration: Ration,
     /// In reports. A query that counts for several may overdraw its share. So those have their own, or the ordinary ones
     /// would wait for that to be made up.
     earned: [i64; 2],
@@ -46,6 +48,7 @@ impl Default for QueryGate {
         Self {
             throttles: BTreeMap::new(),
             input: QueueDelay::new(2 * BULK_LAG, BURST),
+            ration: Ration::default(),
             earned: [0; 2],
             reports_applied: 0,
             refusing: None,
@@ -63,12 +66,25 @@ impl QueryGate {
         self.earned = [small.max(REPORTS_A_QUERY), large].map(|it| it.min(MAX_SAVED));
     }
 
+    /// See [`Ration::follow`].
+    pub fn follow(&mut self, pressure: Pressure, waited: Duration, now: Duration) {
+        self.ration.follow(pressure, waited, now);
+    }
+
+    /// Whether there is CPU for a query. A leader asks this of those that other servers pass to it, too.
+    pub fn has_room_for(&mut self, kind: QueryKind, now: Duration) -> bool {
+        self.ration.spend(kind.cost(), now)
+    }
+
     /// If it does, [`close`](Self::close) must follow.
     pub fn open(&mut self, log: LogId, kind: QueryKind, now: Duration) -> Option<Pass> {
         if kind.cost() > 0 && self.input.is_standing(now) {
             let earned = &mut self.earned[usize::from(kind.cost() > 1)];
             *earned -=
                 (*earned >= REPORTS_A_QUERY).then(|| REPORTS_A_QUERY * i64::from(kind.cost()))?;
+        }
+        if !self.has_room_for(kind, now) {
+            return None;
         }
         let throttle = self.throttles.entry((log, kind)).or_default();
         throttle.admits(now).then_some(Pass {

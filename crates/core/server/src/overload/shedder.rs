@@ -3,16 +3,19 @@
 //! Left alone, the socket's buffer would fill, and the kernel would drop packets in silence. A refusal costs far less
 //! than a save, keeps its vehicle quiet, and brings its next reports in one packet. So the loop refuses every other
 //! packet in just those turns in which input has waited too long, and thereby admits at whatever rate it can serve.
+//! If it has to go on refusing, it goes by whose [turn](super::Turns) it is.
 
 use std::time::Duration;
 
 use types::{BULK_LAG, CATCHING_UP_LAG};
 use wire::SessionId;
 
-use super::{QueueDelay, Waitlist};
+use super::{Claim, QueueDelay, Turns, Waitlist};
 
 /// For a packet of one report. One of several costs less for each, and is refused only at twice this.
 const TARGET: Duration = Duration::from_millis(100);
+/// For one that has a [`Claim`]. To refuse that only puts its cost off, and adds the refusal's.
+const LAST_RESORT: Duration = Duration::from_secs(1);
 /// A shorter burst, as after a pause of the process, is served whole.
 const BURST: Duration = Duration::from_millis(750);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
@@ -24,6 +27,8 @@ pub(crate) struct Shedder {
     /// How long this turn's input has waited.
     waited: Duration,
     pub waitlist: Waitlist,
+    /// Windows go by these too.
+    pub turns: Turns,
     delay: QueueDelay,
     overloaded_until: Duration,
     refused_the_last: bool,
@@ -34,6 +39,7 @@ impl Default for Shedder {
         Self {
             waited: Duration::ZERO,
             waitlist: Waitlist::default(),
+            turns: Turns::default(),
             delay: QueueDelay::new(TARGET, BURST),
             overloaded_until: Duration::ZERO,
             refused_the_last: false,
@@ -65,6 +71,29 @@ impl Shedder {
                     true => self.waitlist.join(session, now),
                     false => self.waitlist.join_sparingly(session, now),
                 });
+            }
+        }
+        self.waitlist.on_admitted(now);
+        Ok(())
+    }
+
+    /// The same, once vehicles are taking [turns](Turns).
+    pub fn admit_in_turn(
+        &mut self,
+        session: SessionId,
+        claim: Claim,
+        now: Duration,
+    ) -> Result<(), Duration> {
+        let target = match claim {
+            Claim::None => TARGET,
+            Claim::New => LAST_RESORT,
+            Claim::Waited => 2 * LAST_RESORT,
+        };
+        if now < self.overloaded_until && self.waited > target {
+            self.overloaded_until = now + OVERLOAD_LINGERS;
+            self.refused_the_last ^= claim != Claim::None;
+            if claim == Claim::None || self.refused_the_last {
+                return Err(self.waitlist.join_for_a_turn(session, now));
             }
         }
         self.waitlist.on_admitted(now);

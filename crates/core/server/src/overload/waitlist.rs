@@ -3,7 +3,7 @@
 //! With a fixed time, the more vehicles are refused the more retries there are each second, until refusing is all
 //! that a server does. So each refusal takes the next place in a virtual queue, of which only the end is stored.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use wire::SessionId;
 
@@ -13,6 +13,10 @@ const MIN_WAIT: Duration = Duration::from_millis(200);
 const FIRST_MAX_WAIT: Duration = Duration::from_secs(3);
 /// With the half that a vehicle may add, it is under a minute.
 const MAX_WAIT: Duration = Duration::from_secs(40);
+/// For a vehicle that has no backlog. With the half that it may add, it is back within 10 s of an overload's end.
+pub(crate) const MAX_FRESH_WAIT: Duration = Duration::from_secs(6);
+/// Once the queue for turns is full. So many come back together then that the last are refused 2 s after the end.
+const WAITS_FOR_A_TURN: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(5);
 const MEASURE_OVER: Duration = Duration::from_millis(500);
 /// Fewer admissions than this say nothing of their rate.
 const FEWEST_TO_GO_BY: u32 = 10;
@@ -20,6 +24,8 @@ const FEWEST_TO_GO_BY: u32 = 10;
 const RETURNS_FOR_EACH: u32 = 2;
 /// So returns fit beside fresh reports that take four fifths of a loop.
 const ADMITTED_FOR_EACH_SPARING_RETURN: u32 = 4;
+/// Those that wait for a turn are not refused again, so they may be more.
+const ADMITTED_FOR_EACH_TURN: u32 = 3;
 /// By then a vehicle that was refused has come back, with its jitter and any backoff of its own.
 pub(super) const RETURNS_WITHIN: Duration = Duration::from_secs(2);
 
@@ -48,20 +54,47 @@ impl Waitlist {
 
     /// Returns how long the vehicle should wait.
     pub fn join(&mut self, session: SessionId, now: Duration) -> Duration {
-        self.take_a_place(MEASURE_OVER / RETURNS_FOR_EACH, session, now)
+        self.take_a_place(
+            MEASURE_OVER / RETURNS_FOR_EACH,
+            self.spread(now),
+            session,
+            now,
+        )
     }
 
     /// The same, where each return uses up some of the very room that it is looking for.
     pub fn join_sparingly(&mut self, session: SessionId, now: Duration) -> Duration {
         self.take_a_place(
             MEASURE_OVER * ADMITTED_FOR_EACH_SPARING_RETURN,
+            self.spread(now),
             session,
             now,
         )
     }
 
+    /// The same, for a vehicle that is to have a [turn](super::Turns) when it comes back.
+    pub fn join_for_a_turn(&mut self, session: SessionId, now: Duration) -> Duration {
+        self.take_a_place(
+            MEASURE_OVER * ADMITTED_FOR_EACH_TURN,
+            WAITS_FOR_A_TURN,
+            session,
+            now,
+        )
+    }
+
+    fn spread(&self, now: Duration) -> Range<Duration> {
+        let stood_for = (self.standing(now)).map_or(Duration::ZERO, |it| now - it.since);
+        MIN_WAIT..MAX_WAIT.min(FIRST_MAX_WAIT + stood_for / 3)
+    }
+
     /// As many come back in each `span` as were admitted in the last [`MEASURE_OVER`].
-    fn take_a_place(&mut self, span: Duration, session: SessionId, now: Duration) -> Duration {
+    fn take_a_place(
+        &mut self,
+        span: Duration,
+        spread: Range<Duration>,
+        session: SessionId,
+        now: Duration,
+    ) -> Duration {
         self.measure(now);
         let spacing = span / self.admitted.0.max(self.admitted.1).max(FEWEST_TO_GO_BY);
         let Run { since, until, last } = self.standing(now).unwrap_or(Run {
@@ -71,9 +104,12 @@ impl Waitlist {
         });
         // The packets of one flight share a place.
         let wait = (last.2 + spacing * u32::from(last.0 != session)).saturating_sub(now);
-        // Beyond the end it begins again from the front, so a crowd is spread evenly and does not come back as one.
-        let fits = wait <= MAX_WAIT.min(FIRST_MAX_WAIT + (now - since) / 3);
-        let wait = if fits { wait.max(MIN_WAIT) } else { MIN_WAIT };
+        // Beyond the end it begins again from the start of the spread, so a crowd is spread evenly and does not come back as one.
+        let wait = if wait <= spread.end {
+            wait.max(MIN_WAIT)
+        } else {
+            spread.start
+        };
         self.run = Some(Run {
             since,
             until: until.max(now + wait),

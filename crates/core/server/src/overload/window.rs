@@ -11,7 +11,7 @@ use std::{mem, time::Duration};
 
 use wire::SessionId;
 
-use super::{QueueDelay, Waitlist};
+use super::{Claim, QueueDelay, Waitlist};
 
 /// The floor: so many packets may always be under way. Their round trip is taken to have met no queue of our making.
 const FLOOR_PACKETS: u32 = 2048;
@@ -82,12 +82,38 @@ impl Window {
         packets: u32,
         now: Duration,
     ) -> Result<(), Duration> {
-        if now < self.overloaded_until && packets >= self.limit {
-            self.has_refused = true;
-            return Err(self.waitlist.join(session, now));
+        match self.takes(packets, now) {
+            true => Ok(()),
+            false => Err(self.waitlist.join(session, now)),
         }
-        self.waitlist.on_admitted(now);
-        Ok(())
+    }
+
+    /// The same, once vehicles are taking [turns](super::Turns). It is wider for a stronger claim.
+    pub fn admit_in_turn(
+        &mut self,
+        session: SessionId,
+        claim: Claim,
+        packets: u32,
+        now: Duration,
+    ) -> Result<(), Duration> {
+        let quarters = match claim {
+            Claim::None => 4,
+            Claim::New => 5,
+            Claim::Waited => 6,
+        };
+        match self.takes(packets * 4 / quarters, now) {
+            true => Ok(()),
+            false => Err(self.waitlist.join_for_a_turn(session, now)),
+        }
+    }
+
+    fn takes(&mut self, packets: u32, now: Duration) -> bool {
+        let is_full = now < self.overloaded_until && packets >= self.limit;
+        match is_full {
+            true => self.has_refused = true,
+            false => self.waitlist.on_admitted(now),
+        }
+        !is_full
     }
 }
 

@@ -12,7 +12,7 @@ use super::pending::{GIVE_UP_AFTER, Pending};
 use crate::{
     encoding,
     messages::Forwarded,
-    overload::{Class, Gate, Terms, Window},
+    overload::{Claim, Class, Gate, Terms, Window},
 };
 
 /// Outlasts a failover. Mere silence sends no older batch again, but leaves it to its vehicles' retries.
@@ -120,8 +120,17 @@ impl Lane {
         Some(self.next.number)
     }
 
-    pub fn admit_fresh(&mut self, session: SessionId, now: Duration) -> Result<(), Duration> {
-        (self.window).admit(session, self.under_way + self.next.waiting, now)
+    pub fn admit_fresh(
+        &mut self,
+        session: SessionId,
+        claim: Option<Claim>,
+        now: Duration,
+    ) -> Result<(), Duration> {
+        let packets = self.under_way + self.next.waiting;
+        match claim {
+            Some(claim) => self.window.admit_in_turn(session, claim, packets, now),
+            None => self.window.admit(session, packets, now),
+        }
     }
 
     /// Moves into the next batch all that the gates now let through.

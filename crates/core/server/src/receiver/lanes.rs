@@ -10,7 +10,10 @@ use super::{
     lane::{Lane, gate_of, waiting_in},
     pending::{GIVE_UP_AFTER, Pending, Place},
 };
-use crate::{messages::Forwarded, overload::Class};
+use crate::{
+    messages::Forwarded,
+    overload::{Claim, Class},
+};
 
 /// There is no gain in batching more, so a request this long goes at once.
 const FULL_REQUEST_BYTES: usize = 256 << 10;
@@ -81,9 +84,10 @@ impl Lanes {
         &mut self,
         shard: ShardId,
         session: SessionId,
+        claim: Option<Claim>,
         now: Duration,
     ) -> Result<(), Duration> {
-        self.of(shard, now).admit_fresh(session, now)
+        self.of(shard, now).admit_fresh(session, claim, now)
     }
 
     /// The loop has refused a fresh packet. The time that this saves goes to packets that have more reports for it.

@@ -12,11 +12,8 @@ use super::{
 };
 use crate::{
     ReturnPath,
-    overload::{Class, MAX_FRESH_BYTES, Shedder},
+    overload::{Claim, Class, MAX_FRESH_BYTES, MAX_FRESH_WAIT, Shedder},
 };
-
-/// For a vehicle that has no backlog. With the half that it may add, it is back within 10 s of an overload's end.
-const MAX_WAIT: Duration = Duration::from_secs(6);
 
 pub(super) enum Triage {
     Forward(Rank),
@@ -80,6 +77,11 @@ pub(super) fn triage(
     let bytes =
         usize::from(packet.plain_bytes) * usize::from(new) / usize::from(packet.reports.max(1));
     let mut class = Class::of(bytes, new, opened.age);
+    let claim = shedder.turns.claim_of(packet.session, now);
+    // Or a vehicle that was refused as fresh would come back to a lower class, and stay there.
+    if class == Class::CatchingUp && claim.is_some_and(|it| it != Claim::None) {
+        class = Class::Fresh;
+    }
     if last.is_some() {
         let waiting = earlier().take_while(|it| it.is_waiting);
         let mut bytes_ahead = waiting.scan(0, |sum, it| {
@@ -98,10 +100,13 @@ pub(super) fn triage(
         if ahead_by > Some(0) && last.is_some_and(|it| it.rank.ends_a_flight && it.is_waiting) {
             Err(Duration::ZERO)
         } else if class != Class::Backlog
-            && let Err(wait) = shedder.admit(packet.session, new, now)
+            && let Err(wait) = match claim {
+                Some(claim) => shedder.admit_in_turn(packet.session, claim, now),
+                None => shedder.admit(packet.session, new, now),
+            }
         {
             lanes.on_shed(shard);
-            Err(wait)
+            Err(shedder.turns.on_refused(packet.session, wait, now))
         } else if let Some(gate) = gate_of(class) {
             // A turn can outlast the pause that verdicts began, and what it lets through makes the next as long.
             if class == Class::Backlog
@@ -113,7 +118,8 @@ pub(super) fn triage(
             let gives_way = class == Class::Backlog && shedder.is_far_behind();
             lanes.admit((shard, gate), packet.session, streak, gives_way, now)
         } else {
-            lanes.admit_fresh(shard, packet.session, now)
+            (lanes.admit_fresh(shard, packet.session, claim, now))
+                .map_err(|wait| shedder.turns.on_refused(packet.session, wait, now))
         };
     if let Err(wait) = admitted {
         if let Some(id) = last.map(|it| it.id) {
@@ -121,9 +127,10 @@ pub(super) fn triage(
         }
         return Triage::Refuse(match class {
             Class::Backlog => wait,
-            _ => wait.min(MAX_WAIT),
+            _ => wait.min(MAX_FRESH_WAIT),
         });
     }
+    shedder.turns.on_served(packet.session, now);
     if let Some(gate) = gate_of(class).filter(|_| ahead_by.is_some_and(|it| it != 0))
         && earlier().take_while(|it| it.is_waiting).any(|it| {
             it.slot.place.batch.is_some()

@@ -236,9 +236,12 @@ impl Server {
         self.slow.checks.on_cpu_time(cpu, now);
     }
 
-    /// Whether it is short of CPU and has many reports to spend that on, so that work outside the loop should give way.
-    pub fn needs_the_cpu(&self) -> bool {
-        self.load.cpu.is_short() && self.batch_timer.is_loaded()
+    /// How far work outside the loop should give way. It need not, unless there are many reports to spend the CPU on.
+    pub fn pressure(&self) -> types::Pressure {
+        match self.batch_timer.is_loaded() {
+            true => self.load.cpu.pressure(),
+            false => types::Pressure::Spare,
+        }
     }
 
     /// Takes a fresh reading of all the bytes of history that this server has copied to or from peers, or uploaded.
@@ -264,6 +267,9 @@ impl Server {
     /// Takes the longest that input may lately have waited to be read. Call it once a turn.
     pub fn on_input_delay(&mut self, now: Duration, waited: Duration) {
         self.load.shedder.observe(waited, now);
+        let Load { cpu, shedder, .. } = &mut self.load;
+        cpu.on_turn(waited, shedder.turns.refused_at(), now);
+        self.requests.gate.follow(cpu.pressure(), waited, now);
         self.requests
             .gate
             .on_turn(waited, self.load.reports_applied, now);

@@ -126,6 +126,7 @@ impl Server {
                 .max(self.load.refusals.have_lasted(self.cx.now))
                 .as_millis() as u64,
             limited_by: self.limited_by(),
+            cpu: self.load.cpu.status(),
             saved_series: self.saved_series,
             saved_group_version: self.saved_group_version,
             fetching: fetching.collect(),
@@ -142,9 +143,12 @@ impl Server {
     /// The first that is short, since that may be the cause of the others.
     fn limited_by(&self) -> Option<Resource> {
         let (now, refused) = (self.cx.now, self.ingress.has_refused_for(self.cx.now));
-        (self.load.cpu.shortage())
+        let cpu = &self.load.cpu;
+        let has_shed = !self.load.shedder.waitlist.has_stood_for(now).is_zero();
+        (cpu.shortage().filter(|_| has_shed || cpu.is_still_short()))
             .or((!refused.is_zero()).then_some(Resource::Replication))
             .or((self.ingress.is_dropping_hellos(now)).then_some(Resource::Handshakes))
+            .or(cpu.shortage())
     }
 
     /// The longest that any one of its gates has been refusing vehicles.

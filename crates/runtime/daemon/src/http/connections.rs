@@ -81,6 +81,7 @@ pub struct Gate {
     /// Pages of reports take milliseconds to encode, so health checks do not share a thread with them.
     for_data: runtime::Handle,
     for_admins: runtime::Handle,
+    for_checks: runtime::Handle,
 }
 
 impl Gate {
@@ -90,9 +91,9 @@ impl Gate {
         dials: Arc<Dials>,
         inbox: inbox::Sender,
         audit: Arc<Audit>,
-        threads: [runtime::Handle; 2],
+        threads: [runtime::Handle; 3],
     ) -> Arc<Self> {
-        let [for_data, for_admins] = threads;
+        let [for_data, for_admins, for_checks] = threads;
         Arc::new(Self {
             tls: Arc::new(credentials.accepting()).into(),
             revoked: credentials.revoked().clone(),
@@ -105,6 +106,7 @@ impl Gate {
             audit,
             for_data,
             for_admins,
+            for_checks,
         })
     }
 
@@ -174,7 +176,7 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     let (thread, share) = match holder.identity {
         _ if !is_current => (gate.for_data.clone(), gate.shares.ended.clone()),
         Identity::Server(_) | Identity::Scraper(_) => {
-            (runtime::Handle::current(), gate.shares.of(&holder))
+            (gate.for_checks.clone(), gate.shares.of(&holder))
         }
         Identity::Admin(_) => (gate.for_admins.clone(), gate.shares.of(&holder)),
         _ => (gate.for_data.clone(), gate.shares.of(&holder)),

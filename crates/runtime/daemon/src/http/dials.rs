@@ -15,20 +15,29 @@ use std::{
 };
 
 use tokio::{sync::Mutex as Line, time};
+use types::Pressure;
 
-/// The floor. At about 0.4 ms each, it is under a tenth of a core.
+/// While the CPU is short. At about 0.4 ms each, it is under a tenth of a core.
 const ONE_EVERY: Duration = Duration::from_millis(5);
+/// The floor, while it is full. Queries are then being refused, so more connections would carry no more of them.
+const ONE_EVERY_WHEN_FULL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Dials {
     are_paced: AtomicBool,
+    is_full: AtomicBool,
     /// Each address has one dial at most in the common line, so an operator's does not wait behind a reader's thousand.
     by_address: Mutex<HashMap<IpAddr, Arc<Line<()>>>>,
     common: Line<()>,
 }
 
 impl Dials {
-    pub fn pace(&self, are_paced: bool) {
+    pub fn follow(&self, pressure: Pressure) {
+        self.pace(pressure >= Pressure::Short);
+        self.is_full.store(pressure == Pressure::Full, Relaxed);
+    }
+
+    fn pace(&self, are_paced: bool) {
         self.are_paced.store(are_paced, Relaxed);
     }
 
@@ -42,7 +51,9 @@ impl Dials {
             lines.entry(from).or_default().clone()
         };
         let _places = (own.lock().await, self.common.lock().await);
-        if self.are_paced.load(Relaxed) {
+        if self.is_full.load(Relaxed) {
+            time::sleep(ONE_EVERY_WHEN_FULL).await;
+        } else if self.are_paced.load(Relaxed) {
             time::sleep(ONE_EVERY).await;
         }
     }
@@ -76,5 +87,13 @@ mod tests {
         let began = time::Instant::now();
         assert_eq!(place_of_the_operator(&dials).await, 1);
         assert!(began.elapsed() >= 50 * ONE_EVERY);
+    }
+
+    #[tokio::test]
+    async fn they_are_further_apart_while_the_cpu_is_full() {
+        let (dials, began) = (Dials::default(), time::Instant::now());
+        dials.follow(Pressure::Full);
+        assert_eq!(place_of_the_operator(&dials).await, 1);
+        assert!(began.elapsed() >= 50 * ONE_EVERY_WHEN_FULL);
     }
 }

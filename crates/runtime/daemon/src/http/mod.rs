@@ -62,7 +62,7 @@ use crate::{inbox, signals};
 pub struct Api {
     access: watch::Sender<Option<Arc<Access>>>,
     dials: Arc<dials::Dials>,
-    _threads: [Thread; 3],
+    _threads: [Thread; 4],
     /// After the threads, so that it has the lines of the calls that they cut short.
     _audit: FlushOnDrop,
 }
@@ -96,12 +96,13 @@ impl Api {
         inbox: inbox::Sender,
         extras: Extras,
     ) -> io::Result<Self> {
-        let (main, data, admins) = (
+        let (main, data, admins, door) = (
             Thread::start("api")?,
             Thread::start("api-data")?,
             Thread::start("api-admin")?,
+            Thread::start("api-dials")?,
         );
-        for thread in [&data, &admins] {
+        for thread in [&data, &admins, &door] {
             thread
                 .runtime
                 .spawn(async { host::thread::lower_priority() });
@@ -121,7 +122,11 @@ impl Api {
             dials.clone(),
             inbox,
             audit.clone(),
-            [data.runtime.clone(), admins.runtime.clone()],
+            [
+                data.runtime.clone(),
+                admins.runtime.clone(),
+                main.runtime.clone(),
+            ],
         );
         if let Some(port) = extras.health_port {
             port.set_nonblocking(true)?;
@@ -129,7 +134,10 @@ impl Api {
             let me = gate.caller(credentials.holder());
             main.runtime.spawn(health_port::accept(port, me));
         }
-        main.runtime.spawn(connections::accept(
+        drop(entered);
+        // A TLS handshake costs as much as dozens of reports, so it must not have the loop's claim on a core.
+        let entered = door.runtime.enter();
+        door.runtime.spawn(connections::accept(
             tokio::net::TcpListener::from_std(listener)?,
             gate,
         ));
@@ -137,14 +145,14 @@ impl Api {
         Ok(Self {
             access,
             dials,
-            _threads: [data, admins, main],
+            _threads: [data, admins, main, door],
             _audit: FlushOnDrop(audit),
         })
     }
 
-    /// Whether new connections must give way to reports.
-    pub fn pace_dials(&self, are_paced: bool) {
-        self.dials.pace(are_paced);
+    /// How far new connections must give way to reports.
+    pub fn pace_dials(&self, pressure: types::Pressure) {
+        self.dials.follow(pressure);
     }
 
     /// Judges every connection and call by this from now on. The loop still has the last word on each call.

@@ -1,0 +1,115 @@
+//! How many queries a second a server can spare CPU for, once reports have had to wait for it.
+//!
+//! Nothing says what a query costs, since that is spread over several threads and servers. So the rate is found as TCP
+//! finds a link's: it halves while the CPU is full, and creeps back while it is not.
+
+use std::{mem, time::Duration};
+
+use types::{Pressure, Priority};
+
+const STEP: Duration = Duration::from_millis(100);
+/// What each step multiplies the rate by while the CPU is full.
+const CUT: f32 = 0.5;
+/// And while input is late, before that has lasted and made it full again.
+const EASE: f32 = 0.8;
+/// And while it is only short. At twice this, the rate overshoots so far that fresh reports are refused.
+const GROWTH: f32 = 1.03;
+/// The floor. At 160 µs each, it is a sixtieth of a core.
+const LEAST_PER_S: f32 = 100.0;
+/// Rationing ends once it has not been needed for this long.
+const ENDS_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Ration {
+    /// `None` while there is room for all.
+    per_s: Option<f32>,
+    /// The last query may overdraw it.
+    left: f32,
+    filled_at: Duration,
+    /// When the CPU was last full, or a query was refused.
+    needed_at: Duration,
+    step: Step,
+}
+
+#[derive(Default)]
+struct Step {
+    began: Duration,
+    taken: u32,
+    /// Of input.
+    least_wait: Duration,
+}
+
+impl Ration {
+    /// Call it once a turn, with how long input has waited.
+    pub fn follow(&mut self, pressure: Pressure, waited: Duration, now: Duration) {
+        let per_s = self.per_s.unwrap_or_default();
+        let passed = now.saturating_sub(mem::replace(&mut self.filled_at, now));
+        let most = (2.0 * per_s * STEP.as_secs_f32()).max(per_s * passed.as_secs_f32());
+        self.left = (self.left + per_s * passed.as_secs_f32()).min(most);
+
+        self.step.least_wait = self.step.least_wait.min(waited);
+        if now < self.step.began + STEP {
+            return;
+        }
+        let next = Step {
+            began: now,
+            taken: 0,
+            least_wait: Duration::MAX,
+        };
+        let step = mem::replace(&mut self.step, next);
+        let taken_per_s = step.taken as f32 / (now - step.began).as_secs_f32();
+        let is_late = step.least_wait > Priority::SmallAnswers.target();
+        if pressure == Pressure::Full {
+            self.needed_at = now;
+            self.per_s.get_or_insert(taken_per_s);
+        }
+        let factor = match pressure {
+            Pressure::Full => CUT,
+            Pressure::Short if is_late => EASE,
+            Pressure::Short => GROWTH,
+            Pressure::Spare => 1.0 / CUT,
+        };
+        let per_s = self.per_s.filter(|_| now < self.needed_at + ENDS_AFTER);
+        self.per_s = per_s.map(|it| (it * factor).max(LEAST_PER_S));
+    }
+
+    /// Whether a query that counts for so many may be taken.
+    pub fn spend(&mut self, cost: u32, now: Duration) -> bool {
+        if self.per_s.is_some() && cost > 0 {
+            if self.left <= 0.0 {
+                self.needed_at = now;
+                return false;
+            }
+            self.left -= cost as f32;
+        }
+        self.step.taken += cost;
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_takes_all_until_the_cpu_is_full_then_keeps_to_its_floor_and_soon_takes_all_again() {
+        let (mut ration, mut now) = (Ration::default(), Duration::ZERO);
+        // Of 5,000 queries, and as many calls for the feed.
+        let taken_in_a_second = |pressure| {
+            let turn = |_| {
+                now += Duration::from_millis(10);
+                ration.follow(pressure, Duration::ZERO, now);
+                assert!((0..50).all(|_| ration.spend(0, now)));
+                (0..50).filter(|_| ration.spend(1, now)).count()
+            };
+            (0..100).map(turn).sum::<usize>()
+        };
+
+        use Pressure::{Full, Short, Spare};
+        let taken = [Short, Full, Full, Short, Spare, Spare].map(taken_in_a_second);
+
+        assert_eq!([taken[0], taken[5]], [5000; 2]);
+        assert!((95..=105).contains(&taken[2]), "{taken:?}");
+        assert!((105..200).contains(&taken[3]), "{taken:?}");
+    }
+}
