@@ -21,11 +21,13 @@ The loops' five servers get 3,000 reports a second, three quarters of them from 
 | Loops, 150% | Before | 2,801 | 830 | 4.6 s | 24 s | 38 s | 9 s |
 | | After | 3,058 | 559 | 3.2 s | 9.1 s | 14 s | 7 s |
 | Link, 105% | Before | 5,827 | 1,980 | 0.74 s | 3.5 s | 11 s | 1 s |
+| | After | 5,861 | 784 | 0.72 s | 2.3 s | 3.0 s | 2 s |
 | Link, 150% | Before | 4,923 | 2,688 | 4.9 s | 27 s | 39 s | 9 s |
+| | After | 4,859 | 883 | 7.3 s | 17 s | 29 s | 11 s |
 
 - **Sharing has a price.** In the slight overload of the loops the median doubled, and a third more were refused.
 - **The first seconds are still dear.** At 150% the loops saved 1,914 a second in the first ten, where they can save 2,000 one at a time. It was 1,627.
-- **The link misses the aim of 10 s.** We think that is the window's floor, which counts packets. Once all are full, it holds seconds of so narrow a link. We did not try a floor in bytes.
+- **The link misses the aim of 10 s,** which it met before, and its test allows 13. We think that is the window's floor, which counts packets. Once all are full, it holds seconds of so narrow a link. We did not try a floor in bytes.
 - A refusal still costs as much to send as an ack. There are only fewer.
 
 ### What lost
