@@ -4,7 +4,7 @@
 //! report's wait at every hop. So the loop does them itself until it runs for half of the time.
 //!
 //! The server takes silence for failure, so it must not take a turn that lacks its input. The mesh is therefore shared
-//! and never given away: if the thread has not read the links within [`MAX_STALE`], the loop does.
+//! and never given away: if the thread has not read the links, or sent a frame, within [`MAX_STALE`], the loop does.
 //! See `journal/peers-beside-the-loop.md`.
 
 use std::{
@@ -91,6 +91,8 @@ struct Queues {
     read_at: Duration,
     has_unread: bool,
     unsent: Vec<(ServerId, Bytes)>,
+    /// When the oldest of those was queued.
+    unsent_since: Duration,
     conditions: Conditions,
     first_dials: Vec<ServerId>,
     wants_a_turn: bool,
@@ -166,12 +168,16 @@ impl Peers {
         conditions: Conditions,
     ) -> Vec<ServerId> {
         let (now, mut queues) = (clock::now(), self.shared.queues());
+        if queues.unsent.is_empty() {
+            queues.unsent_since = now;
+        }
+        let is_overdue = now > queues.unsent_since + MAX_STALE;
         queues.unsent.extend(frames);
         queues.conditions = conditions;
         let must_wake = !queues.unsent.is_empty() || now >= queues.lease_end;
         queues.lease_end = if self.is_helped { now + LEASE } else { now };
         drop(queues);
-        if !self.is_helped {
+        if !self.is_helped || is_overdue {
             self.shared.write(&mut self.shared.links());
         } else if let Some(thread) = self.thread.as_ref().filter(|_| must_wake) {
             thread.thread().unpark();

@@ -119,6 +119,25 @@ fn a_loop_whose_thread_does_not_run_reads_for_itself() {
     });
 }
 
+/// Bug 3560. It would go on reading, and so look well to itself, while every peer took it for dead.
+#[test]
+fn a_loop_whose_thread_does_not_run_sends_for_itself() {
+    let (mut one, mut two) = pair();
+    one.peers.shared.queues().is_ending = true;
+    let thread = one.peers.thread.take().unwrap();
+    thread.thread().unpark();
+    thread.join().unwrap();
+    one.peers.is_helped = true;
+
+    one.turn(&["first".into()]);
+    one.turn(&["second".into()]);
+    until(|| {
+        one.turn(&[]);
+        two.turn(&[]);
+        two.frames == ["first", "second"]
+    });
+}
+
 #[test]
 fn what_the_thread_read_from_a_peer_is_not_delivered_once_that_is_removed() {
     let (mut one, mut two) = pair();
