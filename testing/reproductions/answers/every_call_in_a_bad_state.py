@@ -163,7 +163,7 @@ def is_right(call, status, answer):
         return True
     if call.route.endswith("/undo"):
         return "NotOnRecord" in json.dumps(answer)
-    if STATE == "unfinalised" and call.route.endswith("/endings"):
+    if STATE == "unfinalised" and call.route.endswith(("/endings", "/totals", "/commands/relay")):
         return "NotFinalised" in json.dumps(answer)
     if STATE == "given-up" and status in (409, 410):
         return any(it in json.dumps(answer).lower() for it in ('"givenup"', '"lost"', '"revoked"'))

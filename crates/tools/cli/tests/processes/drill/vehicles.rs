@@ -322,7 +322,8 @@ fn replays_are_of_their_age_and_servers_answers_to_them_are_opened() {
 
 #[test]
 fn a_flap_sends_a_vehicle_to_one_server_of_a_cold_site_or_per_packet_to_all() {
-    let file = "site_weights = [1, 0, 0]\n[[group]]\nname = 'one'\ncount = 1\nperiod_s = 0.02\n"
+    // This firmware has one path. Today's would send a late report by another port, and so to another server.
+    let file = "site_weights = [1, 0, 0]\n[[group]]\nname = 'one'\ncount = 1\nperiod_s = 0.02\nfirmware = '0.3.0'\n"
         .to_owned()
         + &event("at_s = 0, do = 'flap', vehicles.group = 'one', to = [2], per_packet = true")
         + &event("at_s = 2, for_s = 2, do = 'flap', vehicles.group = 'one', to = [3]");
