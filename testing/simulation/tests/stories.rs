@@ -72,10 +72,13 @@ fn cut_off_from_a_far_shard(shape: Shape, is_the_whole_site: bool) {
     let site_of = |server| world.directory().layout.members[&server].site;
     let is_far = |&vehicle: &usize| {
         let receiver = world.route_of(vehicle).unwrap();
-        world
-            .shard_servers(vehicle)
-            .into_iter()
-            .all(|replica| site_of(replica) != site_of(receiver))
+        let far = world.shard_servers(vehicle);
+        // Or it would be cut off from most replicas of its own site's shards too, and would rightly leave the routes.
+        let placements = world.directory().layout.shards.values();
+        let mut own =
+            (placements.map(|it| &it.placement)).filter(|it| it.home == site_of(receiver));
+        far.iter().all(|&it| site_of(it) != site_of(receiver))
+            && own.all(|it| far.iter().filter(|id| it.holders.contains(id)).count() <= 2)
     };
     let vehicle = (0..8).find(is_far).unwrap();
     let (receiver, to) = (
