@@ -15,7 +15,7 @@ options = "fleet/+/door", "--journal", journal
 
 
 def await_log(text):
-    need(any(text in line for line in broker.process.stderr), f"the broker never said {text}")
+    need(any(text in line for line in broker.log), f"the broker never said {text}")
 
 
 def pass_on(text):

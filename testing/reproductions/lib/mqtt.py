@@ -2,6 +2,7 @@
 
 import atexit
 import getpass
+import queue
 import shutil
 import socket
 import subprocess as sp
@@ -40,7 +41,15 @@ class Broker:
         self.process = run(self.command, stderr=sp.PIPE, text=True)
         next(line for line in self.process.stderr if "running" in line)
         # It logs each connection, and would stop once the pipe was full.
-        threading.Thread(target=self.process.stderr.read, daemon=True).start()
+        lines, stream = queue.SimpleQueue(), self.process.stderr
+        self.log = iter(lines.get, None)
+
+        def drain():
+            for line in stream:
+                lines.put(line)
+            lines.put(None)
+
+        threading.Thread(target=drain, daemon=True).start()
         self.link = socket.create_connection((self.host, PORT))
         self.ask(0x10, b"\0\4MQTT\4\2\0\0\0\0")
 
