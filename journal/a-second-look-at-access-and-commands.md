@@ -50,6 +50,6 @@ The audit's recorder still has no gateway. No run here had an unsafe recovery, o
 | Bug 3010's, in `mailboxes.rs` | As strict. The refusal that it held is gone by design. It now holds the warning at `send` and `release`, its absence for a vehicle with a key, and that only the vehicle's own gateway ends it |
 | `scopes.rs` | As strict. An admin may now expire, so it refuses an admin a region instead, with the same cause |
 | The test of roles, in `http/tests.rs` | As strict. It still compares whole lists, which gain only the three documented routes |
-| `lib/mqtt.py` | As strict. It drains the broker's log, adds a helper, and waits for a second subscription only with `--results` |
+| `lib/mqtt.py` | As strict. It drains the broker's log, adds a function, and waits for a second subscription only with `--results`. The draining [broke another case](tests-edited-late-in-0.4.0.md), which has been mended |
 | `flash_inbox_repeats_a_finished_command.py`, `previous_readers_go_on.py`, `every_call.py` | They only gain cases |
 | `security_review.rs`, which is new | A later commit took the hostile name out of its test of the audit log, so only a unit test had such text. 3540's test sends it to a real server again |

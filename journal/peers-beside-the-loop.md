@@ -7,7 +7,7 @@
 The mesh has an epoll of its own, and a lock. A loop that runs for under half of the time works it as before, so a calm report meets no further thread.
 Above that, a thread sends each turn's frames, and reads the links every millisecond. It stops below 30%. Time spent waiting for a core does not count, since another thread would wait too.
 
-Failure detection takes silence for death, so no turn may lack its input. If the thread has not read every link within 4 ms, the loop takes the lock and reads for itself.
+Failure detection takes silence for death, so no turn may lack its input. If the thread has not read every link within 4 ms, the loop takes the lock and reads for itself. It likewise sends any frame that has waited that long (bug 3560).
 The thread works only for 100 ms after the last turn, or its receipts would hide a loop that hangs. Frames that it has read from a peer are dropped if that peer is then removed or revoked.
 
 | Option, by argument | Why not |

@@ -34,7 +34,7 @@ Splices meet the deadline, and leave the bill for earlier versions as it was.
 
 ## Measured
 
-`archive/purge_moves_the_whole_archive.py` erases two of 1,200 vehicles from 146 MB, in three parts. Small parts gain least, since each sends 5 MiB. These leave out the 5 MiB with which each server first tries the store.
+`archive/purge_moves_the_whole_archive.py` erases two of 1,200 vehicles from 146 MB, in three parts. Small parts gain least, since each sends 5 MiB. These leave out the 5 MiB with which each server first tries the store. The script's limits [were raised](tests-edited-late-in-0.4.0.md) to allow for those.
 
 | Store | Read | Written |
 |---|---|---|
