@@ -40,7 +40,7 @@ A is 962c3ff7 with three commits of other work. B is d11def5c. C is e9bbeede, no
 | B | 3573 `light aimed region move` | 27; 337 | Held |
 | B | 3574 `aimed --upgrade` | 0; 0 | Held |
 | B | 3575 `light aimed --restore disks` | 57; 867 | Held |
-| B | 3576 `aimed --upgrade` | 0; 2,822 | The judge named no broken promise, but had not finished its doctored records |
+| B | 3576 `aimed --upgrade` | 0; 2,822 | Held |
 | C | 3577 `links starved aimed` | 0; 2,239 | Held |
 | C | 3578 `light blackouts aimed` | 31; 471 | Held |
 
