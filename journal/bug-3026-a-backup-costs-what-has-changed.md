@@ -21,4 +21,6 @@ Those vehicles were parked. A backup also has each vehicle that has reported sin
 | Compress against the last backup | The base would have mailboxes in it, which purges must then reach |
 | Keep the base in a folder of its own | Only one listing can show that it is in the same store as the backup, after a bad mount |
 
+[Bug 3580](bug-3580-a-backup-landed-without-its-base.md) ties a backup to the store that has its base.
+
 **Tests.** `archive/enrolment_uploads_a_whole_backup.py`, and `backups_share_a_base_…` in the simulation. Storms use a base from three sessions on, and fail if a latest backup ever lacks its own.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use directory::{Archive, Autosplit, Redundancy};
+use directory::{Archive, Autosplit, LogId, Redundancy};
 use server::Request;
 use storage::backups;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
@@ -197,4 +197,27 @@ fn backups_share_a_base_which_is_written_again_if_it_is_lost_and_deleted_once_it
         world.inflict(Fault::Restart(server, OnDisk::Kept));
     }
     assert!(third.1 != second.1 && back_up(&mut world).1 != third.1);
+}
+
+/// Bug 3580. One of these spells ends between each two requests of a backup.
+#[test]
+fn a_backup_never_lands_without_its_pieces_whenever_a_spell_in_another_store_ends() {
+    let shape = Shape {
+        sessions_backed_up_apart: 1,
+        ..Shape::calm(3, 2, 48)
+    };
+    let mut world = World::new(4, shape);
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    world.run_for(seconds(40));
+    for requests in 1..=24 {
+        let vehicle = requests as usize;
+        let (session, shard) = (world.session_of(vehicle), world.shard_of(vehicle));
+        let before = world.backups()[&shard].rank;
+        world.misroute(world.leader_of(LogId::Shard(shard)).unwrap(), requests);
+        world.command(Request::Revoke { session });
+        for _ in 0..200 {
+            world.run_for(Duration::from_millis(200));
+            assert!(world.backups()[&shard].rank >= before);
+        }
+    }
 }

@@ -86,6 +86,11 @@ impl Stored {
         })
     }
 
+    /// Of one copy of its layout, if that is apart.
+    pub fn layout_path(&self) -> Option<String> {
+        paths(&self.backup, self.layout?).next()
+    }
+
     /// The backup as it was tagged, but for the sessions in any `base`.
     pub fn whole(mut self, store: &Store) -> Result<Backup, Error> {
         if let Some(hash) = self.layout {

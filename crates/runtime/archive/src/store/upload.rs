@@ -78,6 +78,12 @@ impl<'a> Upload<'a> {
     /// [`Store::delete_unfinished_uploads`].
     pub fn abortable(mut self, note: String) -> Result<Self, Error> {
         self.note = Some(note);
+        self.pinned()
+    }
+
+    /// Begins it at once, so that it can be finished only in the store that requests reach now. A store that has no
+    /// multipart uploads cannot promise that.
+    pub fn pinned(mut self) -> Result<Self, Error> {
         match self.begin() {
             Err(Error::Unavailable(why))
                 if self.multipart.is_none() && why.contains("501 Not Implemented") => {}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use archive::Error;
+use archive::{Error, Store};
 use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -64,20 +64,20 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     let tidies_after = layouts::is_chosen_to_check(&backup).then(|| shards_beside(&backup));
     let (path, mut backup) = (backups::path(group, shard, rank), backup.make(&key));
     let base = backup_bases::take_out(shared, &connection, &mut backup, earlier.last().copied())?;
-    let (bytes, tidies_after) = {
+    let base_path = base.map(|it| backups::base_path(group, shard, it.rank));
+    let (bytes, pieces, tidies_after) = {
         let stored = Stored {
             base,
             ..Stored::of(backup, apart_from, &connection.store)?
         };
         (
             checksummed::encode(&stored),
+            Vec::from_iter(base_path.into_iter().chain(stored.layout_path())),
             stored.layout.and(tidies_after),
         )
     };
     let checksum = connection.call(|store| {
-        let mut upload = store.upload(&path);
-        upload.write(&bytes)?;
-        upload.finish()?;
+        put_beside(store, &pieces, &path, &bytes)?;
         store.checksum(&path, |bytes| shared.archive.throttle.spend(bytes))
     })?;
     // The archive may have been paused since, to be copied.
@@ -116,6 +116,24 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         }
     }
     Ok(())
+}
+
+/// Writes an object only into a store that has its `pieces`, which the caller has just seen.
+///
+/// Requests may reach another store for a while. The upload's store is fixed between that look and this one, and no one
+/// spell can cover both and spare it. See journal/bug-3580-a-backup-landed-without-its-base.md.
+fn put_beside(store: &Store, pieces: &[String], path: &str, bytes: &[u8]) -> Result<(), Error> {
+    if pieces.is_empty() {
+        return store.put(path, bytes);
+    }
+    let mut upload = store.upload(path).pinned()?;
+    for piece in pieces {
+        if store.size(piece)?.is_none() {
+            return Err(Error::Unavailable(format!("it has lost {piece}")));
+        }
+    }
+    upload.write(bytes)?;
+    upload.finish()
 }
 
 /// Those of its region, which have one store.
