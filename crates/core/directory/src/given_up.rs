@@ -190,8 +190,17 @@ impl Layout {
         replicas: &ReplicaReports,
     ) -> Option<ServerId> {
         let left = self.survivors(log, replicas);
+        // Amid a move it needs a vote from each set of voters, so it cannot lead if a whole set is lost.
+        let is_lost =
+            |set: &BTreeSet<ServerId>| set.len() >= REPLICAS && set.is_subset(&self.removed);
+        let candidacy = |it: &ReplicaState| match it.candidacy {
+            Candidacy::Stands(_) if is_lost(&it.voters) || is_lost(&it.others) => {
+                Candidacy::NotAVoter
+            }
+            other => other,
+        };
         let is_outdone = |ours: &ReplicaState| {
-            left.iter().any(|(_, it)| match it.candidacy {
+            left.iter().any(|(_, it)| match candidacy(it) {
                 Candidacy::Moot => true,
                 Candidacy::Stands(end) => end >= ours.applied,
                 Candidacy::Behind | Candidacy::NotAVoter => false,
@@ -199,7 +208,7 @@ impl Layout {
         };
         let ahead = left
             .iter()
-            .find(|(_, it)| it.candidacy == Candidacy::NotAVoter && !is_outdone(it));
+            .find(|(_, it)| candidacy(it) == Candidacy::NotAVoter && !is_outdone(it));
         ahead
             .map(|(id, _)| *id)
             .filter(|_| !self.is_yet_to_begin_again(log))
