@@ -167,14 +167,76 @@ and for none of 0.3.0. Our cores waited 2, 31 and 8 s for the host's. Every chec
 Calm was 86 to 95 at light load and 104 at peak. Radio bytes in calm were 1.003 of old firmware's, and slow disks cost 1.66 packets a report.
 
 - **Two dark sites got worse at light load,** from between 399 and 602. A failover now leaves a debt of two copies, and that drill's vehicles had met two, so the limit of six for several copies refused them the third.
-  A test of the library with that history waited 880 ms. A second copy now goes whenever the third fits within the debt of eight. **That is not yet measured on real processes.**
+  A test of the library with that history waited 880 ms. A second copy now goes whenever the third fits within the debt of eight. [That gave 383 and 389](#two-dark-sites-again-and-the-other-workloads).
 - **Beside a stalled disk** the wait fell from between 449 and 532. What remains is the round trips to the farthest voter, which is then needed.
 - **A leader alone** gained nothing that two runs can show. [Its floor](shorter-elections.md#a-leader-alone) is about the aim.
 - **A server's death** costs new firmware one late ack and one delivery, and its victims are over 1% of the fleet. A narrower margin [gained about 10 ms](stepping-round-a-dead-path.md#three-at-once) in the simulation.
 - **The graceful restart at peak** was 121 to 129 before. Its worst second was that of the server's return. It is one run, and we did not trace it.
-- **Still not run:** `surge`, the `wan-*` workloads and an idle server, against 0.3.0.
+- **Not run at that commit:** `surge`, the `wan-*` workloads and an idle server, against 0.3.0.
 
 Of 200 new storms, 199 passed. At `88a54b86`, seed 3,411,112 found a backup whose `.sessions` object was missing, just after one server's store had stopped being a separate one. We did not trace it.
+
+## Two dark sites again, and the other workloads
+
+**Two dark sites are mended, but the aim that nothing else be worse than 0.3.0 is missed.** An idle server costs 14 to 19% more, and a report at light load 56 to 92% more. `surge`'s backlog took 17.5 s against 11.0.
+`wan-steady-loss` had a longer worst second when every link lost packets. The waits in `wan-loss` and `surge` are shorter.
+
+Release builds of `c0e8f559` (0.3.0) and `8c2eb582` ran alternately on a 32-core AMD EPYC virtual machine that ran nothing else, with disks on a tmpfs and no warm-up. These are all the runs, and every one passed every check.
+Each release had its own lab and vehicles, so **the comparison includes the new firmware.** Only summary lines were kept, and nothing was traced.
+
+```sh
+testing/failover run --only new-10s --out /dev/shm/f
+target/release/wrenfield-lab drill WORKLOAD.toml --out /dev/shm/o --drop-record
+```
+
+- In two rounds, three `wan-*` drills ran side by side, and `idle` joined them after 40 s. `new-10s` ran beside those of `8c2eb582`, which therefore had one more neighbour than 0.3.0's. In a third round `surge` ran alone, once for each release.
+- `wan-backlog` and `idle` were unchanged. `wan-loss` ended at 100 s, with all its events. `wan-steady-loss` ended at 110 s, and its second event ran from 60 to 100 s. `surge` ended at 75 s, with its events at 8, 28 and 48 s.
+- Our cores waited 2, 1 and 22 s in all for the host's in 0.3.0's rounds, and 6, 2 and 5 s in the others.
+
+| Light, new firmware, 10 s routes | Aim | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|---|
+| Paused | 250; victims 350 | **258, 252** | 287, 283 | 241, 220 |
+| Dies in silence | The same | **266, 261** | 289, 283 | 234, 225 |
+| One site dark | 350 | 266, 264 | 276, 266 | |
+| Two sites dark | 400 | 389, 383 | 406, 401 | |
+
+Calm was 85 in both. That drill cost 92 and 84 µs, 1.130 packets and 270 radio bytes a report, with 22 elections and handovers, and a driver's lag of 1 ms.
+
+Below, a wait is the worst second's p99 in ms, and bold figures are worse than every run of 0.3.0's. Memory is the largest server's peak.
+
+| Workload | Figure | 0.3.0 | `8c2eb582` |
+|---|---|---|---|
+| `wan-loss` | Wait | 811, 545 | 305, 289 |
+| | CPU a report, µs | 62.1, 58.3 | **107.0, 101.5** |
+| | Memory, MiB | 129, 129 | **152, 150** |
+| | Fewest acks in a second | 7,687, 7,640 | **7,624, 7,609** |
+| `wan-steady-loss` | Wait: one site loses 3% | 387, 481 | 442, 449 |
+| | Wait: every link loses 2% | 315, 434 | **498, 467** |
+| | CPU a report, µs | 61.0, 56.6 | **111.0, 108.7** |
+| | Memory, MiB | 134, 138 | **158, 160** |
+| | Fewest acks in a second | 7,755, 7,707 | **7,634, 7,553** |
+| `wan-backlog` | Wait | 248, 274 | 254, 250 |
+| | Cleared in, s | 78.1, 74.4 | 74.8, 73.4 |
+| | CPU a report, µs | 30.4, 27.5 | **47.3, 45.2** |
+| | Memory, MiB | 253, 249 | **284, 272** |
+| | Fewest acks in a second | 7,483, 7,497 | **7,442, 7,426** |
+| `surge` | Wait: a server loses power | 1,409 | 182 |
+| | Wait: a site is killed | 1,442 | 602 |
+| | Wait: the backlog | 455 | 340 |
+| | The median second's p99 | 29 | **37** |
+| | Cleared in, s | 11.0 | **17.5** |
+| | CPU a report, µs | 13.1 | **13.2** |
+| | Memory, MiB | 959 | **1,019** |
+| | Fewest acks in a second | 285,526 | 285,779 |
+| `idle` | The mean server's share of a core, % | 0.736, 0.717 | **0.876, 0.819** |
+| | The busiest server's | 0.892, 0.864 | **1.089, 1.010** |
+| | Memory, MiB | 53, 52 | **59, 59** |
+
+- **`surge`'s backlog** also misses its own aim of 15 s, and earlier full-length runs took 10 to 14. It is one run, in which the backlog came 10 s after the killed site's return in place of 15. Both releases had that schedule. We do not know the cause.
+- **CPU at light load** fits [batches that follow free CPU](batches-follow-free-cpu.md), since at `surge`'s load the two are within 1%. We did not isolate it. Here it bought little: the median second's p99 in the `wan-*` drills was 203 to 229 ms, against 204 to 229.
+- **Elections and handovers** were 4 in each run of `wan-steady-loss`, 8 in `surge`, and none in the others. 0.3.0's lab does not count them, so the aim of no more on lossy links is not judged.
+- **The driver's lag** at p99 was 75 ms for 0.3.0 in `wan-backlog`, against 88 and 93, and 20 against 26 in `surge`. Elsewhere it was under 2.
+- **Not run:** the other `wan-*` workloads, `surge` at full length, an idle group alone on the machine, any of these with old firmware on new servers, and the other variants of `testing/failover`.
 
 ## The simulated tests do not hold the aims
 
