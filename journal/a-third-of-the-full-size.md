@@ -52,3 +52,8 @@ The first run ended with 8.4 million reports unacknowledged, and five of its fin
 5. **An overload is not shared.** With 5% more offered than saved, the typical report waited 0.7 s and the slowest 1% waited 50.
 6. **A server that its host slows leaves the routes,** and its one sibling then has twice the load. That happened seven times in the second run.
 7. In flushes and checkpoints the kernel's zeroing of pages was the largest item, at a sixth. Compressing and transposing the snapshot of 1.7 million sessions came to as much.
+
+## After the changes that this led to
+
+Readers now wait for connections, [queries are rationed and an overload is shared](sharing-an-overload.md), and [peers' TLS has left a busy loop](peers-beside-the-loop.md).
+Those were judged in the simulation, or on one machine. Does the first run's group now hold a third of its rate, and how much does it save at most?
