@@ -7,7 +7,6 @@ The edits to tests from 93bdb1ac to 8c2eb582, judged by reading alone. Their rea
 
 | Test | Edit | What it no longer holds |
 |---|---|---|
-| `simulation/examples/growth.rs` and `large.rs` | 2f568348 deleted both, and neither its message nor the journal says why | They were the only simulations of growth to 120 servers, and of a group of 1,000. CI did not run them |
 | `links_that_lose_one_frame_in_a_hundred_depose_nobody` | It replaced [bug 3200](bug-3200-lossy-links-hold-elections.md)'s expected failure, which allowed no rise in terms in the first 15 s of loss | It allows six elections there, summed over six seeds, so one seed may have them all. It counts those that were won, and not terms. Its next 15 s allow no rise and no slow server, which is new. No expected failure keeps the first limit |
 | `half_as_much_again_as_a_link_can_take_is_shared` | It was committed with 13 s to recover, where the aim is 10 | The code took 9 s before [turns](sharing-an-overload.md), and takes 11. So the limit admits a regression. [The limits](../docs/limits.md#overloads) state it, but no expected failure holds 10 s |
 | `purge_moves_the_whole_archive.py` | 3bf0d415 raised its limits from 0.5 and 1.5 of the archive to 0.6 and 1.6 | The tenth is for each server's first trial of the store, at 5 MiB. But the second purge gets it too, and the trials could have been subtracted. A full rewrite, at about 3, still fails, and no check of the reports changed |

@@ -135,7 +135,7 @@ paths:
                     prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer, format: int32 }]
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
-                  has_a_gateway: { type: boolean, description: "A gateway writes for it, so it has no key and cannot fetch commands." }
+                  has_a_gateway: { type: boolean, description: "A gateway writes for it, so it has no key. Its gateway fetches its commands." }
                   key_replacements: { type: integer, format: int32, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
                   perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
                   alarm: { $ref: "#/components/schemas/Alarm" }
