@@ -23,8 +23,8 @@ const ENDS_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Ration {
     /// `None` while there is room for all.
     per_s: Option<f32>,
-    /// The last query may overdraw it.
-    left: f32,
+    /// The last query may overdraw it. So those that count for several have their own, or the rest would wait for that.
+    left: [f32; 2],
     filled_at: Duration,
     /// When the CPU was last full, or a query was refused.
     needed_at: Duration,
@@ -45,7 +45,9 @@ impl Ration {
         let per_s = self.per_s.unwrap_or_default();
         let passed = now.saturating_sub(mem::replace(&mut self.filled_at, now));
         let most = (2.0 * per_s * STEP.as_secs_f32()).max(per_s * passed.as_secs_f32());
-        self.left = (self.left + per_s * passed.as_secs_f32()).min(most);
+        self.left = self
+            .left
+            .map(|it| (it + per_s * passed.as_secs_f32()).min(most));
 
         self.step.least_wait = self.step.least_wait.min(waited);
         if now < self.step.began + STEP {
@@ -76,11 +78,12 @@ impl Ration {
     /// Whether a query that counts for so many may be taken.
     pub fn spend(&mut self, cost: u32, now: Duration) -> bool {
         if self.per_s.is_some() && cost > 0 {
-            if self.left <= 0.0 {
+            let left = &mut self.left[usize::from(cost > 1)];
+            if *left <= 0.0 {
                 self.needed_at = now;
                 return false;
             }
-            self.left -= cost as f32;
+            *left -= cost as f32;
         }
         self.step.taken += cost;
         true

@@ -54,9 +54,11 @@ const LEAST_PART_BYTES: usize = 1 << 10;
 const BYTES_AN_ITEM: usize = 24;
 /// While a page has waited this long, reads that would make another of its kind are refused.
 const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
-/// A page may wait this long at its holder and again at its leader, and still reach its reader in time. One of a burst may
-/// wait twice as long, since a burst seldom fills both links, and credit takes some round trips to grow.
+/// A page may wait this long at its holder and again at its leader, and still reach its reader in time.
 const MAX_WAIT: Duration = HistoryRead::MAX_TIME_LEFT.checked_div(3).unwrap();
+/// A burst seldom fills both links, and credit takes some round trips to grow. This leaves a second to send the page in.
+const MAX_WAIT_IN_A_BURST: Duration =
+    HistoryRead::MAX_TIME_LEFT.saturating_sub(Duration::from_secs(1));
 /// For all peers. More pages are refused.
 const MAX_WAITING_BYTES: usize = 128 << 20;
 /// A longer message goes whole, so that a peer can make us hold no more.
@@ -279,7 +281,10 @@ impl Pages {
         send: &mut impl FnMut(Message),
     ) -> usize {
         let now = cx.now;
-        let patience = MAX_WAIT * if now < flow.refuses_until { 1 } else { 2 };
+        let patience = match now < flow.refuses_until {
+            true => MAX_WAIT,
+            false => MAX_WAIT_IN_A_BURST,
+        };
         while let Some(late) = flow.waiting.pop_front_if(|it| it.has_waited(patience, now)) {
             flow.refuses_until = now + MAX_WAIT;
             in_place_of(&late.message, StandIn::Refusal).map(&mut *send);
