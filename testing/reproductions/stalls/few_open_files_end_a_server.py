@@ -2,6 +2,7 @@
 
 start: it is started with far too low a limit, and must say how to raise that."""
 
+import os
 import resource
 import subprocess as sp
 import sys
@@ -33,7 +34,9 @@ def progress():
 resource.prlimit(server.pid, FILES, (20, most))
 group.run("autosplit", "off", "--server", 2, timeout=20)
 wait_for("it to step out", lambda: progress()[0])
-for limit in range(26, 100):
+# It tries only once it can open a file and its folder.
+held = len(os.listdir(f"/proc/{server.pid}/fd"))
+for limit in range(held + 2, 100):
     before = progress()
     resource.prlimit(server.pid, FILES, (limit, most))
     wait_for("another try", lambda before=before: progress() != before or server.poll() is not None)
