@@ -41,6 +41,8 @@ pub(super) struct Uplink {
     moved_at: Duration,
     /// The least round trip to each peer. `None` until it has been timed.
     distances: BTreeMap<ServerId, Option<Duration>>,
+    /// Routes have grown longer, which latency probes take hours to believe.
+    has_doubted: bool,
     /// Of the last receipt for any bytes.
     lag: Duration,
 }
@@ -64,6 +66,7 @@ impl Uplink {
             late_at_floor: 0,
             moved_at: Duration::ZERO,
             distances: BTreeMap::new(),
+            has_doubted: false,
             lag: Duration::ZERO,
         }
     }
@@ -101,6 +104,7 @@ impl Uplink {
         peer: ServerId,
         probed: impl FnOnce() -> Option<Duration>,
     ) -> bool {
+        let probed = || probed().filter(|_| !self.has_doubted);
         self.distances.entry(peer).or_insert_with(probed).is_some()
     }
 
@@ -135,7 +139,7 @@ impl Uplink {
         }
         if self.late_at_floor >= ROUNDS_TO_DOUBT * LEAST_BYTES {
             self.distances.values_mut().for_each(|it| *it = None);
-            (self.late_at_floor, self.lag) = (0, Duration::ZERO);
+            (self.late_at_floor, self.lag, self.has_doubted) = (0, Duration::ZERO, true);
         }
     }
 
