@@ -32,10 +32,12 @@ if revoked.returncode or not group.send("van", ["report"], 1) or https.dead(grou
 if "goes" in sys.argv:
     verdict(False, "server 1 works with nobody to read its log")
 
-link = https.connect(group, 1, "admin", timeout=60)
-for _ in range(8300):  # Each is refused, and logged.
-    https.call(group, 1, "admin", "POST", "/v1/sessions/none/revoke", connection=link)
-metrics = https.call(group, 1, "admin", "GET", "/metrics", connection=link)[1]
+enroller = f"{group.root}/depot"
+group.must("credential", "issue", "enroller", "depot", "--out", enroller)
+link = https.connect(group, 1, enroller, timeout=60)
+for _ in range(8300):  # Each is logged.
+    https.call(group, 1, enroller, "POST", "/v1/vehicles", [], connection=link)
+metrics = https.call(group, 1, "admin", "GET", "/metrics")[1]
 if not re.search(r"(?m)^wrenfield_stderr_lines_dropped_total [1-9]", metrics):
     verdict(True, "the metrics count no dropped line")
 group.servers[1].terminate()

@@ -42,8 +42,8 @@ pub fn judge_log(
         match claim {
             Claim::Acks => takes_reports(seen, evidence()?).and_then(|()| is_reached(log, servers)),
             Claim::Reads => can_be_read(seen, evidence()?),
-            Claim::Redundancy if log == LogId::Control => has_every_voter(seen, layout),
-            Claim::Redundancy => has_every_voter(seen, layout)
+            Claim::Redundancy if log == LogId::Control => has_every_voter(seen, layout, servers),
+            Claim::Redundancy => has_every_voter(seen, layout, servers)
                 .and(can_lose_two(seen, evidence()?, servers))
                 .and(can_lose_a_site(evidence()?, layout)),
             Claim::Room => is_being_archived(seen),
@@ -155,11 +155,17 @@ fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
         .map_or(Ok(()), Err)
 }
 
-fn has_every_voter(seen: &LogStatus, layout: &Layout) -> Shown {
+fn has_every_voter(seen: &LogStatus, layout: &Layout, servers: &Servers) -> Shown {
+    // Such a server may have gone by the time that this is read.
+    let is_stopping = |id| {
+        servers
+            .get(&id)
+            .is_some_and(|it| it.health == Health::Stopping)
+    };
     let is_whole = |voters: &[ServerId]| {
         voters
             .iter()
-            .filter(|it| is_sound(**it, seen, layout))
+            .filter(|it| is_sound(**it, seen, layout) && !is_stopping(**it))
             .count()
             == REPLICAS
     };
