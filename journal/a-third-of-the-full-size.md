@@ -57,3 +57,25 @@ The first run ended with 8.4 million reports unacknowledged, and five of its fin
 
 Readers now wait for connections, [queries are rationed and an overload is shared](sharing-an-overload.md), and [peers' TLS has left a busy loop](peers-beside-the-loop.md).
 Those were judged in the simulation, or on one machine. Does the first run's group now hold a third of its rate, and how much does it save at most?
+
+**It saves twice as much, and still misses every aim.** This is one run of the first run's workload, at 8c2eb582 with the audit log on. It had other machines, whose hosts took only 2 to 5% of the typical server's cores.
+So part of the gain is theirs, and we cannot say how much.
+
+| Phase | Offered; saved | Wait: typical; worst second | Aim | Queries that failed |
+|---|---|---|---|---|
+| Calm, 10 to 28 s | 375,000; 374,000 | 468 ms; 1.7 s | 150 ms | 4.8% |
+| A server is silent, 29 to 44 s | The same | 491 ms; 1.1 s | 500 ms | 6%, to 62 s |
+| Two sites of five are, and return | The same | 1.1 s; 12.9 s | 500 ms | 59% |
+| Two thirds of the rate | 692,000; 589,000 | 65 s; 71 s | 150 ms | 94% |
+| The whole rate | 1,000,000; 757,000 | 46 s; 56 s | 150 ms | 99% |
+| A third again | 375,000; 602,000 | Under 1 s after 34 s | | 79% |
+
+Every report was acknowledged, and no query failed for want of descriptors. The only alarm was the false one about nonces. No disk was read. The wait had already risen to 2.8 s just before the two sites fell silent, which we did not trace.
+
+- **The ceiling has moved from the loop to the four cores.** At the whole rate the loop ran for 44% of the time and waited for a core for 37%, with 18% of the cores idle.
+- A saved report then cost 31 µs: flushes and checkpoints 10.0, replies 6.1, the loop 6.0, peers 3.3, and reading 2.8. The kernel's zeroing of pages for flushes was the largest single item, at 6% of all.
+- A third of all replies were still refusals, and the slowest 1% still waited over ten times as long as the typical report.
+- In calm a query cost about 115 µs outside the loop, and readers' handshakes still took 6% of all CPU.
+- The busiest site's servers need 200,000 reports a second. The most that one saved over a phase was 129,000.
+
+The whole target was not run, since a third of it does not pass. The next things to try are flushes that touch no fresh pages, checkpoints that follow what has changed, and AF_XDP for the replies.

@@ -75,3 +75,11 @@ Two cases are now [stated limits](../docs/limits.md#slow-links-and-disks), and e
 
 - A sender cannot take back what it sent before a receipt could tell it that its link had narrowed. Reports waited 1.7 to 2.9 s, once. A budget that was always small enough would keep wide links idle.
 - Answers beyond a link's rate can only be refused or time out ([bug 1961](bug-1961-small-answers-filled-a-link.md)). On 1 Mbit/s, all of 50 queries a second were answered, and 60 to 68 of 100.
+
+## Three margins that later changes used up
+
+- **A burst's answers** had fallen to between 40 and 58 of 120, and its test needs 41. A burst's pages may now wait 3 s and not 2.7, which gave 43 to 59 on the same seeds.
+- **A longer route kept the budget at its floor,** on 3 runs of 40. The budget had doubted its distances, but a peer that was first sent a page afterwards got its distance from an old probe.
+  Its receipts then showed a lag of 185 ms for ever, while others' kept the doubt from coming again. No probe is now trusted after a doubt, and 60 seeds of 60 pass. We first blamed each flow's slow rebasing, and a quicker one did not help.
+- **A flood of small answers made reports wait 1.05 s** on one seed of 45, where the rest had 0.40 to 0.66 and the test allows 1. There was no election. The leader sent a fifth more than its link carries, for a second and a half.
+  **We did not find why, and have not fixed it.** That seed now passes only because the first change above moved its timing.

@@ -13,3 +13,6 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `638b449a` | 32 cores, at a load of 150 to 275 from other work | Stopped after 43 | 1,173, 1, 30 | A new unit test of the announcer failed every time, and had been mended meanwhile. Every job with servers had ended. The simulations and the models had had no cores, and were stopped |
 | `947edc21` | 32 cores, at a load of 115 to 170 from other work | Stopped after 34 | 1,238, 2, 30 | A script assumed that every shard had made a backup. The recorder repeated an `enroll` that had enrolled its van and asked for `register`. It also found seven reports with a `made_ms` that was 3 s early, which is [bug 3400](bug-1783-a-paused-server-dated-reports-late.md#bug-3400-too-early-beside-030) |
 | `e672aaa3` | 32 cores, with most builds done beforehand, and other work beside it | 24 | 1,240, 0, 30 | Nothing. It began one commit earlier, and that commit's one changed test was in place before the tests were built |
+| `93bdb1ac` | 32 cores, a fresh clone | 26 | All passed | Nothing |
+| `f5dee396`, without the models and CI's 400 further storms | 32 cores, at a load of 100 to 230 from other work | 43 | 1,254, 8, 30 | All came of new features. A resumed process's CPU time began afresh, which the peers' thread took for an overflow. The rest were a missing cost, formatting, the table of layers, a rig that threw a log away, and [three tests' premises](tests-edited-late-in-0.4.0.md) |
+| `8c2eb582` | 32 cores, with other work beside it | 27 | 1,290, 6, 30 | Two storms met [bug 3580](bug-3580-a-backup-landed-without-its-base.md). In a third, `status` counted a stopping server towards the disks that may be lost. A list used up small queries' ration. Two tests of links [ran out of margin](one-budget-for-a-link.md#three-margins-that-later-changes-used-up). Two scripts assumed the old number of descriptors, and the old place of an admin's log lines |

@@ -35,8 +35,10 @@ if "goes" in sys.argv:
 enroller = f"{group.root}/depot"
 group.must("credential", "issue", "enroller", "depot", "--out", enroller)
 link = https.connect(group, 1, enroller, timeout=60)
-for _ in range(8300):  # Each is logged.
-    https.call(group, 1, enroller, "POST", "/v1/vehicles", [], connection=link)
+# The id of a van of that name, in a shard that does not exist.
+vans = [{"name": "van", "session": "ffff970b1897af0a", "public_key": "11" * 32}]
+for _ in range(8300):  # Each is logged, and refused.
+    https.call(group, 1, enroller, "POST", "/v1/vehicles", vans, connection=link)
 metrics = https.call(group, 1, "admin", "GET", "/metrics")[1]
 if not re.search(r"(?m)^wrenfield_stderr_lines_dropped_total [1-9]", metrics):
     verdict(True, "the metrics count no dropped line")
