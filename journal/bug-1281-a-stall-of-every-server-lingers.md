@@ -1,7 +1,7 @@
 # Bug 1281: a fleet that seldom reports recovers late from a stall
 
 Status: the overload that fed itself is fixed. Open for routes that a stall leaves very uneven. Found by an existing test, once an unrelated change had shifted its events. It costs time only.
-What is left is not fixed. It is now [a stated limit](../docs/limits.md#overloads), and keeps its test.
+What is left is not fixed. It is among [the known issues](../docs/known-issues.md#overloads), and keeps its test.
 
 Every server stalls for 6 s, in a group that is half busy. Waits should be normal 21 s after that ends. On about a third of the seeds they were not, also at 106b786b.
 

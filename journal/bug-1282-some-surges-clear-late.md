@@ -1,7 +1,7 @@
 # Bug 1282: some surges take over 30 s to clear
 
 Status: partly fixed. Open for routes that leave one loop almost no room. Found by `every_surge_keeps_to_its_bounds`, once an unrelated change had shifted its events. It costs time only.
-What is left is not fixed. It is now [a stated limit](../docs/limits.md#overloads), and keeps its test.
+What is left is not fixed. It is among [the known issues](../docs/known-issues.md#overloads), and keeps its test.
 
 [Bug 107's entry](bug-107-three-overloads-outlast-their-causes.md#the-surge-fixed) warned that another draw of routes could need more than 30 s. Seeds 33 and 39 of the 64 took 32 and 31 s.
 

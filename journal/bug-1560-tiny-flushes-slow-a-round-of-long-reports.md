@@ -1,7 +1,7 @@
 # Bug 1560: tiny flushes slow a round of long reports
 
 Status: open. Found by a review of tests that had been eased. It costs time only.
-What is left is not fixed. It is now [a stated limit](../docs/limits.md#overloads), and keeps its test.
+What is left is not fixed. It is among [the known issues](../docs/known-issues.md#overloads), and keeps its test.
 
 With flushes of 1 kB, a hundred vehicles of one shard each send two reports. A test asked that each such round be saved in 4 s, and that limit was removed after it failed.
 Of eight seeds, five miss it, and the slowest round takes 10 s.

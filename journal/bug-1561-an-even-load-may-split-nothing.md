@@ -1,7 +1,7 @@
 # Bug 1561: load that is added evenly may split nothing
 
 Status: fixed where vehicles fall behind, and open while they keep up. Found by a review of tests that had been eased. It loses nothing.
-What is left is not fixed. It is now [a stated limit](../docs/limits.md#overloads), and keeps its test.
+What is left is not fixed. It is among [the known issues](../docs/known-issues.md#overloads), and keeps its test.
 
 The audit's `autosplit` added eight busy vehicles to one site, and waited for another split. After that failed, it picked them all from one shard.
 

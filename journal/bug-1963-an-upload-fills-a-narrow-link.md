@@ -1,7 +1,7 @@
 # Bug 1963: an upload to the archive filled a narrow link
 
 Status: fixed in part. It is open for what takes no credit, below. Found by a reading of this journal ([H13](known-from-reading.md)), and then shown on real servers. It cost time only.
-What is left is not fixed. It is now [a stated limit](../docs/limits.md#slow-links-and-disks), and keeps its test.
+What is left is not fixed. It is among [the known issues](../docs/known-issues.md#overloads), and keeps its test.
 
 Uploads took no credit, so only TCP held them back, and CUBIC fills whatever buffer it finds. On a shared link of 8 Mbit/s the queue passed 0.5 s in both of two runs, where we stopped them. With nothing to upload it stayed under 0.01 s.
 With BBR, and the queue on the sender's own device, it reached 0.34 s.
