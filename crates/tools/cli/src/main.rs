@@ -18,6 +18,7 @@ mod escape;
 mod group;
 mod handover;
 mod harm;
+mod help;
 mod late_endings;
 mod local;
 mod logging;
@@ -66,8 +67,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(
     name = "wrenfield",
     version = concat!(env!("CARGO_PKG_VERSION"), " (", env!("WRENFIELD_COMMIT"), ")"),
-    after_help = "New here? Run `wrenfield up`.",
-    max_term_width = 110
+    help_template = help::template(&commands::listing()),
+    after_help = "New here? Run `wrenfield up`. For a command's details, run `wrenfield help COMMAND`.",
+    max_term_width = help::WIDTH
 )]
 struct Arguments {
     /// The group's directory, as `up` or `init` wrote it
@@ -125,5 +127,33 @@ fn main() -> ExitCode {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn help_lists_every_command_once_under_a_heading_that_says_whom_it_is_for() {
+        let mut wrenfield = Arguments::command();
+        let mut commands: Vec<_> = wrenfield
+            .get_subcommands()
+            .map(|command| command.get_name().to_owned())
+            .collect();
+        let help = wrenfield.render_help().to_string();
+        let mut listed: Vec<_> = help
+            .split("\n\n")
+            .filter(|section| section.starts_with("For "))
+            .flat_map(str::lines)
+            // A line that goes on with a description is indented further.
+            .filter_map(|line| line.strip_prefix("  ")?.split(' ').next())
+            .filter(|name| !name.is_empty())
+            .collect();
+        commands.sort();
+        listed.sort();
+        assert_eq!(listed, commands, "{help}");
     }
 }
