@@ -1,6 +1,8 @@
 //! Holds a caller to its part of the fleet. Every query passes [`check`] on its way into the loop, and every answer passes
 //! [`narrow`] on its way out, so no route can forget either. A session's own pages go by way of [`earlier_reports`].
 
+use std::collections::BTreeSet;
+
 use api::{PublicDirectory, Scope};
 use directory::{Directory, Layout};
 use server::{Answer, FeedPage, Flagged, Query};
@@ -90,12 +92,14 @@ pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
                 narrow_flags(scope, flagged, layout);
             }
             if let Some(names) = names {
-                **names = names.iter().filter(|it| reaches(it.0)).collect();
+                // A name would show that a vehicle had reports here, even if all of them are withheld.
+                let given = BTreeSet::from_iter(reports.iter().map(|it| it.session));
+                **names = names.iter().filter(|it| given.contains(&it.0)).collect();
             }
-            if let Some(read) = &mut next.partly_read
-                && let Some(session) = skip_others(scope, read.last.0)
-            {
-                read.last = read.last.max((session, 0));
+            if let Some(read) = &mut next.partly_read {
+                let others = skip_others(scope, read.last.0).map(|it| (it, 0));
+                let skipped = skip_earlier(scope, read.last.0).or(others);
+                read.last = skipped.map_or(read.last, |it| it.max(read.last));
             }
         }
         Answer::Vehicles(page) => {
@@ -118,6 +122,13 @@ fn skip_others(scope: &Scope, stopped_at: SessionId) -> Option<SessionId> {
         Some(next) => Some(SessionId(next.0 - 1).min(last)),
         None => Some(last),
     }
+}
+
+/// A cursor that has stopped at an earlier report would give its number and time. This is the last report that is withheld
+/// of the caller's next session. It is the same whether or not that session has any there.
+fn skip_earlier(scope: &Scope, stopped_at: SessionId) -> Option<(SessionId, u64)> {
+    let next = (scope.first_from(stopped_at)).filter(|it| it.prefix() == stopped_at.prefix())?;
+    Some((next, scope.first_report(next).checked_sub(1)?))
 }
 
 /// A partial reader needs the layout, but not the names of blocked vehicles and of other callers, nor the stores.
