@@ -19,7 +19,7 @@ pub fn first_report_since(
     session: SessionId,
     date: WallTime,
 ) -> anyhow::Result<u64> {
-    let mut first_of = |from, dates: Range<WallTime>| {
+    let first_of = |group: &mut Group, from, dates: Range<WallTime>| {
         let query = ReportsQuery {
             since_ms: Some(dates.start),
             until_ms: Some(dates.end),
@@ -38,18 +38,21 @@ pub fn first_report_since(
     };
     let mut until = WallTime(u64::MAX);
     let first = loop {
-        match first_of(0, date..until)? {
+        match first_of(group, 0, date..until)? {
             Ok(page) => break page.reports.first().map_or(page.end, |it| it.seq),
             Err(gap) if gap.from > date => until = gap.from,
-            Err(gap) => bail!(
-                "that time is among {}, which were abandoned; choose one before them or after them",
-                reports_in(&gap)
-            ),
+            Err(gap) => match end_if_silent_since(group, session, gap.from)? {
+                Some(end) => break end,
+                None => bail!(
+                    "that time is among {}, which were abandoned; choose one before them or after them",
+                    reports_in(&gap)
+                ),
+            },
         }
     };
     let mut earlier = vec![WallTime(0)..date];
     while let Some(dates) = earlier.pop() {
-        match first_of(first, dates.clone())? {
+        match first_of(group, first, dates.clone())? {
             // To guess would destroy a later report, or give away an earlier one.
             Ok(page) => ensure!(
                 page.reports.is_empty(),
@@ -64,4 +67,17 @@ pub fn first_report_since(
         }
     }
     Ok(first)
+}
+
+/// The number of the vehicle's next report, if its last is seen to be from before `loss`. For such a vehicle a restore's lost
+/// span goes on for 30 days, so there is no later time to choose.
+fn end_if_silent_since(
+    group: &mut Group,
+    session: SessionId,
+    loss: WallTime,
+) -> anyhow::Result<Option<u64>> {
+    group.ask(|server| match server.page(session, Start::Last(1).into()) {
+        Err(api::Error::Refused(Refusal::Lost { .. })) => Ok(None),
+        page => page.map(|it| (it.reports.iter().all(|it| it.received < loss)).then_some(it.end)),
+    })
 }
