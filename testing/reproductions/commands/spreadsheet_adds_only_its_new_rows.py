@@ -1,5 +1,5 @@
 """This month's spreadsheet repeats last month's vans, of which another folder enrolled one. With --skip-existing, only
-its new rows are enrolled, and the others' credentials go on working."""
+its new rows are enrolled, and the others' credentials go on working. An admin does not look up each row of a long file."""
 
 import json
 from pathlib import Path
@@ -46,5 +46,14 @@ if done.returncode or list(keys) != ["new-3"]:
 done, keys = enroll([f"old-1;{'09' + '00' * 31}", "new-3"], "--skip-existing")
 if done.returncode or keys or "--replace" not in done.stderr:
     wrong.append("an old van's new key is passed over in silence")
+
+depot = [f"depot-{n}" for n in range(6000)]
+need(list(enroll(depot, *factory)[1]) == depot, "the enroller's own vans")
+g.must("split", 0)
+done, keys = enroll(["new-4", *depot, "new-5"], "--skip-existing")
+calls = "".join(it.read_text() for it in Path(g.dir).glob("servers/*/server.audit.jsonl"))
+need("/v1/vehicles/old-2" in calls, "an earlier look-up in the audit log")
+if done.returncode or list(keys) != ["new-4", "new-5"] or "/v1/vehicles/depot-" in calls:
+    wrong.append(f"a long file enrols {list(keys)[:3]}, with {calls.count('/v1/vehicles/depot-')} look-ups")
 wrong += [f"{it} cannot report" for it in ("old-1", "old-2") if not g.send(it, ["still here"], via=1)]
 verdict(wrong, "; ".join(wrong) or "only new rows were enrolled")

@@ -4,7 +4,7 @@
 
 use std::{collections::HashSet, path::PathBuf};
 
-use api::{Refusal, Registration};
+use api::{Refusal, Registration, vehicles::VehiclesQuery};
 use authority::Applicant;
 use wire::{Prefix, PublicKey, SessionId};
 
@@ -14,6 +14,9 @@ use crate::{
     text::{self, count},
     vehicle_list::{at_once, sessions_in_ledger},
 };
+
+/// The look-ups of this many rows take about as long as the list of two million vehicles. See journal/a-newcomer-and-a-vans-life.md.
+const WORTH_A_LIST: usize = 5000;
 
 /// Where earlier enrolments are on record.
 pub struct Records {
@@ -63,9 +66,9 @@ impl Records {
     }
 }
 
-/// One call clears a thousand new names. Only where it finds one that is taken is each looked up.
+/// One call clears a thousand new names. Only where it finds one that is taken is each looked up, or the fleet listed.
 fn registered_among(group: &mut Group, rows: &[Applicant]) -> anyhow::Result<HashSet<String>> {
-    let mut taken = HashSet::new();
+    let (mut taken, mut may_list) = (HashSet::new(), rows.len() > WORTH_A_LIST);
     for some in rows.chunks(Registration::MAX_IN_A_CALL) {
         let names = std::collections::BTreeSet::from_iter(some.iter().map(|it| it.name.as_str()));
         // The check covers every prefix, and looks at no key.
@@ -79,6 +82,12 @@ fn registered_among(group: &mut Group, rows: &[Applicant]) -> anyhow::Result<Has
             Err(error) if error.is::<Refusal>() => {}
             Err(error) => return Err(error),
         }
+        // An enroller may not, and the list fails if any shard is lost.
+        if std::mem::take(&mut may_list)
+            && let Ok(listed) = listed_among(group, rows)
+        {
+            return Ok(listed);
+        }
         let found = at_once(group, some, |group, it| {
             let is_taken = group.ask(|server| server.is_registered(&it.name))?;
             Ok(is_taken.then(|| it.name.to_string()))
@@ -86,4 +95,20 @@ fn registered_among(group: &mut Group, rows: &[Applicant]) -> anyhow::Result<Has
         taken.extend(found.into_iter().flatten());
     }
     Ok(taken)
+}
+
+fn listed_among(group: &mut Group, rows: &[Applicant]) -> anyhow::Result<HashSet<String>> {
+    let wanted = HashSet::<_>::from_iter(rows.iter().map(|it| &it.name));
+    let (mut listed, mut cursors) = (HashSet::new(), vec![None]);
+    while let Some(cursor) = cursors.pop() {
+        let query = VehiclesQuery {
+            cursor,
+            ..Default::default()
+        };
+        let page = group.ask(|server| server.vehicles(query))?;
+        cursors.extend(page.next.into_iter().map(Some));
+        let names = page.vehicles.iter().filter_map(|it| it.name.as_ref());
+        listed.extend((names.filter(|it| wanted.contains(it))).map(ToString::to_string));
+    }
+    Ok(listed)
 }
