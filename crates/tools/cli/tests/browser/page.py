@@ -17,7 +17,7 @@ wrenfield, output_of_up, *screenshot = sys.argv[1:]
 
 def open_browser():
     options = webdriver.ChromeOptions()
-    for flag in ["--headless", "--no-proxy-server", "--window-size=1180,1120"]:
+    for flag in ["--headless", "--no-proxy-server", "--window-size=1180,1480"]:
         options.add_argument(flag)
     if os.geteuid() == 0:  # Chromium will not start as root with its sandbox on.
         options.add_argument("--no-sandbox")
