@@ -62,7 +62,7 @@ Five servers ran on a shared machine with a load near 60, in the development bui
 | `export` of a list of 5,000, with 100,000 reports | 4.8 s | 14 s |
 | `credential issue --since`, for 2,500 | 2.6 s | 30 s |
 
-No group of two million vehicles was run. There, each look-up of a name asks every root, which a column `session` avoids. At the rate above, two million old rows that only the group knows would take over half an hour.
+No group of two million vehicles was run until [later](a-newcomer-and-a-vans-life.md). There, each look-up of a name asks every root, which a column `session` avoids. At the rate above, two million old rows that only the group knows would take over half an hour.
 
 | An export of 100,000 reports of made-up JSON | Size | CPU |
 |---|---|---|

@@ -50,7 +50,10 @@ pub enum Error {
          have the vehicle make a new X25519 key, and check its source of randomness"
     )]
     LowOrderKey(Name),
-    #[error("no vehicle named {0} is enrolled here; run `wrenfield enroll {0}` first")]
+    #[error(
+        "this folder has no credentials for {0}; run `wrenfield enroll {0}` first. If it was enrolled with --csv, save the \
+         `credentials` in its line of --out as a file, and give that as --credentials"
+    )]
     NotEnrolled(Name),
     #[error(
         "this root can begin no more series; hand over to its successor with `wrenfield root roll`"
