@@ -1,7 +1,7 @@
 # The check of the store
 
 Tails, backups that share a base, splices, spans of the feed and compaction from inputs were checked by a tester who wrote none of them.
-It found bugs [3520, 3521](bug-3520-a-restore-dropped-its-tails.md) and [3522](bug-3522-a-restore-passed-over-ended-tails.md), which are fixed, and [3523](bug-3523-a-recovery-does-not-salvage-tails.md) and [3524](bug-3524-a-rotted-tail-is-not-noticed.md), which are open. No erased report outlived an `erase --now` that had succeeded.
+It found bugs [3520, 3521](bug-3520-a-restore-dropped-its-tails.md) and [3522](bug-3522-a-restore-passed-over-ended-tails.md), which are fixed, and [3523](bug-3523-a-recovery-does-not-salvage-tails.md) and [3524](bug-3524-a-rotted-tail-is-not-noticed.md), which were fixed later. No erased report outlived an `erase --now` that had succeeded.
 
 Real servers sent their first tail after four minutes, which is too slow for so many trials. So `tuning.tail_after_s` was added, and these runs set it to 2 or 4.
 

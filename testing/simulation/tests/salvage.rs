@@ -279,3 +279,147 @@ fn after_an_unsafe_recovery_a_leader_that_alone_cannot_reach_the_store_hands_ove
     world.run_for(seconds(90));
     assert!(world.acked(0) > before, "the shard waits for its leader");
 }
+
+/// A group whose history is on its disks and in tails.
+fn with_tails(seed: u64, is_compacted: bool) -> World {
+    let shape = Shape {
+        flush_bytes: 4 << 10,
+        periods_ms: &[300, 1000],
+        tail_after: seconds(3),
+        ..Shape::calm(5, 1, VEHICLES)
+    };
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(TIMEOUT);
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    report_for(&mut world, seconds(15));
+    if is_compacted {
+        compact(&mut world);
+    }
+    world.run_for(seconds(20));
+    world
+}
+
+fn lose_three(world: &mut World) {
+    for id in LOST {
+        world.inflict(Fault::CutPower(id));
+    }
+    world.run_for(seconds(5));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+}
+
+/// Once a group is whole, the checks demand copies of every report again, and they do not count tails as such.
+const SALVAGED_WITHIN: Duration = seconds(120);
+
+/// Bug 3523.
+#[test]
+fn history_that_only_tails_have_is_salvaged() {
+    for (seed, is_compacted) in [(6, false), (7, true)] {
+        let mut world = with_tails(seed, is_compacted);
+        lose_three(&mut world);
+        world.run_for(SALVAGED_WITHIN);
+        assert_nothing_is_lost(&mut world, 0);
+    }
+}
+
+#[test]
+fn a_purge_waits_for_a_salvage_from_tails_and_then_leaves_no_trace() {
+    for is_begun_before in [false, true] {
+        let mut world = with_tails(8, true);
+        world.inflict(Fault::Store(StoreFault::Down, seconds(60)));
+        if is_begun_before {
+            world.erase_now(ERASED);
+            world.run_for(seconds(10));
+        }
+        lose_three(&mut world);
+        world.run_for(seconds(30));
+        world.erase_now(ERASED);
+
+        let erased = world.acked(ERASED);
+        world.run_for(SALVAGED_WITHIN);
+        assert_nothing_is_lost(&mut world, erased);
+        finish_commands(&mut world);
+        world.run_until(TIMEOUT, |world| world.trace_of(ERASED, erased));
+    }
+}
+
+#[test]
+fn tails_that_go_beyond_the_cut_are_salvaged_without_their_later_reports() {
+    let mut world = with_tails(9, false);
+    // So the next tail has the last flushes before the cut, and reports from beyond it.
+    world.inflict(Fault::Store(StoreFault::Down, seconds(40)));
+    report_for(&mut world, seconds(15));
+    world.run_for(seconds(5));
+    let copy = world.take_snapshots_while_running();
+    report_for(&mut world, seconds(30));
+    world.run_for(seconds(30));
+
+    recover_from(&mut world, &copy);
+
+    world.run_for(SALVAGED_WITHIN);
+    assert_nothing_is_lost(&mut world, 0);
+}
+
+/// The lost history's purge has replaced every tail, and nothing is left to tell of its erasure.
+#[test]
+fn a_tail_that_is_without_reports_which_this_log_has_not_erased_is_not_salvaged() {
+    let mut world = with_tails(11, true);
+    let copy = world.take_snapshots_while_running();
+    world.erase_now(ERASED);
+    finish_commands(&mut world);
+    world.run_until(TIMEOUT, |world| {
+        world.is_purging().then(|| "it is purging".into())
+    });
+    let shard = LogId::Shard(world.shard_of(ERASED));
+    world.inflict(Fault::Store(StoreFault::Down, seconds(1)));
+    delete_backups(&mut world);
+
+    recover_from(&mut world, &copy);
+
+    world.run_for(SALVAGED_WITHIN);
+    assert!(!world.status_of(shard).history.lost.is_empty());
+}
+
+/// A part is salvaged whole or not at all, and this one's last reports were never sent.
+#[test]
+#[should_panic(expected = "reports that tails have are given up")]
+fn known_issue_3600_a_segment_that_ends_after_the_last_tail_is_salvaged_as_far_as_they_go() {
+    let mut world = with_tails(12, false);
+    world.inflict(Fault::Store(StoreFault::Down, seconds(40)));
+    report_for(&mut world, seconds(2));
+    compact(&mut world);
+    world.run_for(seconds(10));
+    lose_three(&mut world);
+
+    world.run_for(SALVAGED_WITHIN);
+    let has_its_first = |it| world.archived_of(it) > 0;
+    assert!(
+        (0..VEHICLES).all(has_its_first),
+        "reports that tails have are given up"
+    );
+}
+
+#[test]
+fn a_damaged_tail_is_not_salvaged_and_holds_up_no_purge() {
+    let mut world = with_tails(10, true);
+    let store = world.store_at("lake");
+    let paths = Vec::from_iter(world.tails().into_iter().map(|it| it.0));
+    for id in LOST {
+        world.inflict(Fault::CutPower(id));
+    }
+    // Each voucher is written again too, so that no date gives it away.
+    for path in paths {
+        let (bytes, voucher) = (store.read_whole(&path), path.replace(".tail", ".voucher"));
+        store.put(&path, &vec![0; bytes.unwrap().len()]).unwrap();
+        (store.put(&voucher, &store.read_whole(&voucher).unwrap())).unwrap();
+    }
+    lose_three(&mut world);
+    world.run_for(SALVAGED_WITHIN);
+
+    world.erase_now(ERASED);
+    finish_commands(&mut world);
+    world.run_until(TIMEOUT, |world| {
+        world.is_purging().then(|| "it is purging".into())
+    });
+    assert!(gaps(&world) > 0);
+}

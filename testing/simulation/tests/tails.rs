@@ -207,3 +207,47 @@ fn tails_and_disks_of_any_age_are_restored_together() {
         assert!(later_disks == 0 || left.iter().zip(&in_tails).any(|it| it.0.contains(it.1)));
     }
 }
+
+/// Bug 3524. Rot changes no date, so then it takes up to a day, in units of the usual four minutes.
+#[test]
+fn a_tail_that_is_damaged_while_its_shard_runs_is_sent_again_and_deleted() {
+    for (is_silent, within) in [(false, seconds(30)), (true, seconds(2) * 360)] {
+        let mut world = group(Archive::DEFAULT_AFTER_S, seconds(2));
+        report_for(&mut world, seconds(20));
+        world.run_for(seconds(20));
+        let (counts, store) = (acked(&world), world.store_at("lake"));
+        let (path, _) = world.tails().swap_remove(0);
+        let (bytes, voucher) = (store.read_whole(&path), path.replace(".tail", ".voucher"));
+        store.put(&path, &vec![0; bytes.unwrap().len()]).unwrap();
+        if is_silent {
+            // Nobody remembers the dates that it had, and its voucher's is still the later.
+            (store.put(&voucher, &store.read_whole(&voucher).unwrap())).unwrap();
+            for server in world.servers() {
+                world.inflict(Fault::Restart(server, OnDisk::Kept));
+            }
+            world.run_for(seconds(60));
+            assert!(world.names_at("lake").contains(&path));
+        }
+
+        world.run_until(within, |world| {
+            (world.names_at("lake").into_iter()).find(|it| *it == path)
+        });
+        assert_begin_with(&lose_every_server(&mut world), &counts);
+    }
+}
+
+#[test]
+fn status_says_that_the_store_lacks_a_damaged_tails_reports_until_they_are_sent_again() {
+    let mut world = group(Archive::DEFAULT_AFTER_S, seconds(5));
+    report_for(&mut world, seconds(20));
+    world.run_for(seconds(60));
+    assert_eq!(lack_s(&mut world), Some(0));
+    let (path, _) = world.tails().swap_remove(0);
+    world.inflict(Fault::Store(StoreFault::Garbles, seconds(40)));
+    world.store_at("lake").put(&path, b"short").unwrap();
+
+    world.run_for(seconds(30));
+    assert!(lack_s(&mut world) >= Some(90));
+    world.run_for(seconds(60));
+    assert_eq!(lack_s(&mut world), Some(0));
+}

@@ -94,7 +94,8 @@ impl Jobs {
                 shared.wake_upkeep();
             }
             Job::Wipe { shard, erasures } => lock(&shared.wipes).want(shard, erasures),
-            Job::Transfer(transfer) => archive::transfer(shared, transfer),
+            Job::Transfer(transfer) => archive::transfer(shared, transfer, None),
+            Job::Salvage(transfer, state) => archive::transfer(shared, transfer, Some(state)),
             Job::CheckStore(check) => archive::check(shared, check),
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
@@ -280,6 +281,7 @@ fn carry_out(
         | Job::Make { .. }
         | Job::Wipe { .. }
         | Job::Transfer(_)
+        | Job::Salvage(..)
         | Job::CheckStore(_)
         | Job::Sweep(_)
         | Job::UseStoreKey(_)

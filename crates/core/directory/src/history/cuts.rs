@@ -7,7 +7,7 @@ use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
-use super::{Asked, Erasure, Manifest, Object, Piece, PieceId, Segment};
+use super::{Asked, Erasure, Manifest, Object, Piece, PieceId, Segment, SegmentId};
 use crate::Milestone;
 
 /// A mark takes the bits of a segment's term from this one up.
@@ -141,6 +141,15 @@ impl Manifest {
                 && it.id.last < end
                 && it.lost.contains(piece)
                 && !it.was_archived_with(piece)
+        })
+    }
+
+    /// The parts that were given up before they were archived, oldest first.
+    pub fn lost_from_the_disks(&self) -> impl Iterator<Item = (SegmentId, Piece)> {
+        self.segments_with_losses().flat_map(|segment| {
+            let lost = segment.lost.iter();
+            lost.filter(|it| !segment.was_archived_with(*it))
+                .map(|it| (segment.id, it))
         })
     }
 

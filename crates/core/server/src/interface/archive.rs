@@ -7,6 +7,8 @@ use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
+use crate::state::State;
+
 /// One step in archiving a part. It may be requested many times, and is done once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
@@ -32,7 +34,7 @@ pub enum TransferStep {
         erasures: u32,
     },
     /// Makes a lost part again out of any object that [has its reports](Manifest::salvageable_from), which are those of
-    /// this span of the log's time.
+    /// this span of the log's time. Failing that, it is made [out of tails](crate::salvageable_from_tails).
     Salvage {
         from: GroupTime,
         until: GroupTime,
@@ -93,6 +95,8 @@ pub struct Sweep {
     pub is_mending: bool,
     /// Retention has let go of the reports from before this date. It is for objects that no manifest lists.
     pub expired_until: Option<keys::WallTime>,
+    /// The shard's state, if it has lost parts that tails may have.
+    pub with_losses: Option<Arc<State>>,
 }
 
 /// The archive's epoch, the first flush that had not expired, the generation, how many parts were lost, and how many

@@ -153,8 +153,10 @@ pub enum Job {
         from: ServerId,
         message: ReadMessage,
     },
-    /// These six wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    /// These seven wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
     Transfer(Transfer),
+    /// A transfer that salvages, with the state by which it judges tails.
+    Salvage(Transfer, Arc<crate::state::State>),
     CheckStore(StoreCheck),
     Sweep(Sweep),
     Sample(Sample),
@@ -379,7 +381,7 @@ pub enum Done {
     Swept {
         shard: ShardId,
         as_of: SweptAsOf,
-        /// The lost parts that an object which is not listed has, each by its segment's last flush.
+        /// The lost parts that tails have, or an object which is not listed, each by its segment's last flush.
         salvageable: Vec<(u64, directory::Piece)>,
         damaged: Vec<Object>,
         /// Those of them that are missing, and can be made again from [another version](Object::is_version_of).

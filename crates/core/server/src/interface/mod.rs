@@ -9,6 +9,7 @@ mod planning;
 mod reads;
 mod replies;
 mod tail;
+mod tail_salvage;
 
 pub(crate) use archive::swept_as_of;
 pub use archive::{
@@ -25,5 +26,6 @@ pub use planning::{Planned, Planning};
 pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
 pub use replies::{Replies, ReturnPath};
 pub use tail::{TailErrand, TailName, TailRound, Tailed, USUAL_TAIL_AFTER, unarchived, uncovered};
+pub use tail_salvage::{TailSalvage, salvageable_from_tails};
 // What callers of the API see too, and so is defined below this crate.
 pub use types::*;

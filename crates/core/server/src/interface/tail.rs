@@ -7,7 +7,7 @@
 use std::{fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Manifest, Piece, Pieces};
+use directory::{Cut, Manifest, Piece, Pieces};
 use keys::{GroupTime, SeriesRank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,7 +17,7 @@ use crate::state::State;
 /// Loses ten minutes at most, even if one round fails or its leader dies and the next is as late again.
 pub const USUAL_TAIL_AFTER: std::time::Duration = std::time::Duration::from_secs(240);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TailName {
     pub from: GroupTime,
     pub until: GroupTime,
@@ -48,6 +48,8 @@ pub struct TailRound {
     pub entries_from: GroupTime,
     /// Retention has let go of the earlier reports of any history.
     pub expired_until: GroupTime,
+    /// How long a report may wait for its tail.
+    pub tail_after: std::time::Duration,
     pub errand: TailErrand,
 }
 
@@ -133,6 +135,28 @@ impl TailName {
             && self.erasures <= state.manifest.erasures.count()
             && self.line == line_at(state, self.made_at)
             && state.line_ends_after(self.made_at).is_some_and(goes_on)
+    }
+
+    /// Where the log that ends in `state` was first taken back after this was made.
+    pub(super) fn cut_after<'a>(&self, state: &'a State) -> Option<&'a Cut> {
+        state.manifest.cuts.get(self.cuts as usize)
+    }
+
+    /// In this many of `state`'s flushes, it has just that log's reports at its positions, but for some that it has erased.
+    ///
+    /// Its writer may have gone on beyond a cut. If that was in the very run of entries which the cut ended, the two logs
+    /// agree on all that had been committed. But an erasure from beyond the cut would leave a hole of which nothing tells.
+    pub fn flushes_shared_with(&self, state: &State) -> Option<u64> {
+        let whole = self.is_of(state).then_some(u64::MAX);
+        let Some(cut) = self.cut_after(state) else {
+            return whole;
+        };
+        let is_run_before =
+            |end: GroupTime| self.line == line_at(state, GroupTime(end.0.saturating_sub(1)));
+        let erased = (state.manifest.erasures.all()).partition_point(|it| it.at < cut.at);
+        whole
+            .or((is_run_before(cut.end) || is_run_before(cut.at)).then_some(cut.settled))
+            .filter(|_| self.erasures as usize <= erased)
     }
 
     /// Whether a restore from a backup of `state` may take it, if it believes no key from before `cure`.

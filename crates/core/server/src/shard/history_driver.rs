@@ -17,6 +17,16 @@ use crate::{
 };
 
 impl Shard {
+    /// For a transfer that the leader has asked of this server.
+    pub fn job_for(&self, transfer: crate::Transfer) -> crate::Job {
+        match transfer.step {
+            crate::TransferStep::Salvage { .. } => {
+                crate::Job::Salvage(transfer, self.state.clone().into())
+            }
+            _ => crate::Job::Transfer(transfer),
+        }
+    }
+
     /// Whether replication has brought anything for [`Self::end_history_turn`].
     pub fn has_news_for_history(&self, replica: &Replica) -> bool {
         self.history.has_news(&self.state, replica)

@@ -244,6 +244,7 @@ impl Tails {
             entries: held.chain(later).cloned().collect(),
             entries_from,
             expired_until: expired_until.unwrap_or_default(),
+            tail_after: cx.tail_after,
             errand,
         })))
     }

@@ -47,6 +47,7 @@ fn carry_out(shared: &Shared, check: StoreCheck) -> Result<Transferred, Error> {
                     to_read,
                     is_mending: false,
                     expired_until: None,
+                    with_losses: None,
                 },
             )
         }

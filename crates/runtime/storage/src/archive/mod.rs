@@ -23,7 +23,9 @@ mod probe;
 mod purge;
 mod ranks;
 mod rivals;
+mod salvage_tails;
 mod sample;
+mod scrub_tails;
 mod send_tails;
 mod splice;
 mod strays;
@@ -99,6 +101,7 @@ pub struct Connection {
     owned: Mutex<Option<(u64, Instant)>>,
     /// For each shard, a range that a query could not get, until a sample has got it.
     refused: Mutex<BTreeMap<ShardId, (Object, Range<u64>)>>,
+    scrubs: Mutex<BTreeMap<ShardId, scrub_tails::Scrub>>,
     /// What the store last showed, and when.
     range_copies: Mutex<Option<(archive::RangeCopies, Instant)>>,
 }
@@ -253,6 +256,7 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
             failure: Mutex::default(),
             owned: Mutex::default(),
             refused: Mutex::default(),
+            scrubs: Mutex::default(),
             range_copies: Mutex::default(),
         }))
         .clone())

@@ -1,13 +1,19 @@
 //! Deletes the [tails](crate::tails) that a restore no longer needs, and keeps a purge waiting for those with erased reports.
 //!
 //! The store's own latest backup decides, and not the leader's state. So whenever every server is lost, that backup has
-//! each report in an object that it lists, or in a tail that it can use.
+//! each report in an object that it lists, or in a tail that it can use. Even a purge waits for the tails from which a lost
+//! part can be salvaged, until that backup lists the part.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
 
 use archive::{Error, Store, TRANSFER_TIMEOUT};
-use keys::GroupTime;
-use server::{Sweep, TailName, TailRound, state::State, unarchived, uncovered};
+use keys::{GroupTime, SeriesRank};
+use server::{
+    Sweep, TailName, TailRound, salvageable_from_tails, state::State, unarchived, uncovered,
+};
 use wire::ShardId;
 
 use super::{Connection, connect, fence::PARTS_SUFFIX, names::lost_shards, upload::RECEIPT_SUFFIX};
@@ -26,7 +32,7 @@ pub(super) fn delete(
     shared: &Shared,
     connection: &Connection,
     round: &TailRound,
-    listed: &[Files],
+    (listed, damaged): (&[Files], &BTreeSet<TailName>),
     is_latest: impl FnOnce() -> bool,
 ) -> Result<bool, Error> {
     let (ours, shard, group) = (&*round.state, round.shard, connection.group);
@@ -38,7 +44,7 @@ pub(super) fn delete(
         let is_last_copy = !it.is_of(ours) || it.has_lost_reports_of(ours);
         is_purged(it)
             || is_last_copy && it.until <= round.expired_until
-            || !is_last_copy && (is_archived || it.key < cure)
+            || !is_last_copy && (is_archived || it.key < cure || damaged.contains(it))
     };
     let (whole, unfinished): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it.are_whole());
     let is_abandoned = |it: &TailName| it.made_at < ours.time || is_purged(it);
@@ -48,15 +54,19 @@ pub(super) fn delete(
         && let Some(stored) = connection.call(|store| backups::read_state(store, group, shard))?
         && is_latest()
     {
-        let names = whole.iter().map(|it| &it.name);
+        let names = (whole.iter().map(|it| &it.name)).filter(|it| !damaged.contains(it));
+        let to_salvage = [ours, &stored].map(|it| to_salvage(it, names.clone().copied(), cure));
         let others = names.filter(|it| it.serves(&stored, cure) && !is_replaceable(it));
         let gaps = uncovered(needed_by(&stored), others);
         let is_needed = |it: &TailName| {
             // The backup that will be able to use it is on its way.
             let later = stored.time..GroupTime::max(stored.time, ours.timeline.end);
             let mut needed = gaps.iter().chain([&later]);
-            (it.is_of(ours) || it.is_of(&stored))
+            // What it shares with us may be about to be given up.
+            let is_ours = it.is_of(ours) || it.flushes_shared_with(ours).is_some();
+            (is_ours || it.is_of(&stored))
                 && needed.any(|gap| gap.start.max(it.from) < gap.end.min(it.until))
+                || to_salvage.iter().any(|all| all.contains(it))
         };
         doomed.extend(candidates.into_iter().filter(|it| !is_needed(&it.name)));
     }
@@ -73,6 +83,16 @@ pub(super) fn delete(
         tails::name_of(file).is_some_and(|it| is_abandoned(&it))
     })?;
     Ok(doomed.len() > MAX_DELETIONS)
+}
+
+/// Those of `tails` from which `state`'s lost parts can be salvaged.
+pub(super) fn to_salvage(
+    state: &State,
+    tails: impl Iterator<Item = TailName>,
+    cure: SeriesRank,
+) -> BTreeSet<TailName> {
+    let found = salvageable_from_tails(state, tails, cure).into_iter();
+    found.flat_map(|it| it.tails).collect()
 }
 
 /// The positions that a restore from a backup of `state` takes from tails.

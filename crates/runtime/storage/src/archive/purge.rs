@@ -12,12 +12,14 @@ use std::{
 use archive::Listed;
 use directory::{Lack, Manifest, Object, PieceId, Segment};
 use segments::{Error, FIRST_KEY, Folder, NewFile, Part, ReadAhead, Report, Writer, interleave};
-
+use server::state::State;
 use wire::ShardId;
 
 use super::{
     Connection,
     object::Remote,
+    salvage_tails,
+    upload::Failed,
     vouchers::{self, Voucher},
 };
 use crate::shared::Shared;
@@ -64,14 +66,16 @@ pub(super) fn write(
     written
 }
 
-/// Writes the lost part `id`, whose reports lie at `positions_ms`. `None` if no object that has them is as a voucher says.
+/// Writes the lost part `id`, whose reports lie at `positions_ms`. `None` if no object that has them is as a voucher says,
+/// and no tails are either, by the shard's `state`.
 pub(super) fn salvage(
     shared: &Shared,
     connection: &Connection,
     folder: &Folder,
     id: PieceId,
     positions_ms: Range<u64>,
-) -> Result<Option<(NewFile, Vec<Lack>)>, Error> {
+    state: Option<&State>,
+) -> Result<Option<(NewFile, Vec<Lack>)>, Failed> {
     let (shard, last, unavailable) = (folder.shard(), id.segment.last, || Error::Unavailable(id));
     // This replica may be behind its leader, which will then ask again.
     let is_lost = |it: &Segment| it.archived.is_some() && it.lost.contains(id.piece);
@@ -100,7 +104,9 @@ pub(super) fn salvage(
             written => return Ok(Some((written?, source.lacks()))),
         }
     }
-    Ok(None)
+    let from_tails =
+        state.map(|it| salvage_tails::write(shared, connection, folder, (it, id), belongs));
+    Ok(from_tails.transpose()?.flatten().map(|it| (it, Vec::new())))
 }
 
 /// An object that a part may be made from.

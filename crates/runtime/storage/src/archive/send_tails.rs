@@ -17,8 +17,8 @@ use server::{Done, TailErrand, TailName, TailRound, Tailed, reports_in, unarchiv
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{
-    Connection, Work, connect, fence, names::since_1970, object::READ_BYTES, old_tails, spawn,
-    upload::RECEIPT_SUFFIX,
+    Connection, Work, connect, fence, names::since_1970, object::READ_BYTES, old_tails,
+    scrub_tails, spawn, upload::RECEIPT_SUFFIX,
 };
 use crate::{
     pieces::{flush::for_history, sources::Sources},
@@ -71,15 +71,20 @@ fn carry_out(shared: &Shared, round: &TailRound) -> Result<Tailed, Failed> {
     }
     let cure = shared.directory().map(|it| it.cure()).unwrap_or_default();
     let listed = connection.call(|store| tails::files(store, connection.group, shard))?;
-    let counts =
-        |it: &TailName| it.is_of(state) && it.key >= cure && !it.has_purged(&state.manifest);
-    let whole = listed.iter().filter(|it| Files::are_whole(it));
-    let mut sound = Vec::from_iter(whole.map(|it| it.name).filter(counts));
+    let damaged = scrub_tails::damaged(&connection, round);
+    let counts = |it: &TailName| {
+        it.is_of(state)
+            && it.key >= cure
+            && !it.has_purged(&state.manifest)
+            && !damaged.contains(it)
+    };
+    let whole = (listed.iter().filter(|it| Files::are_whole(it))).map(|it| it.name);
+    let mut sound = Vec::from_iter(whole.clone().filter(counts));
     let mut wanted = unarchived(state);
     let names = || listed.iter().map(|it| it.name);
     if round.errand == TailErrand::Tidy {
         let last = names()
-            .filter(|it| it.is_of(state))
+            .filter(|it| it.is_of(state) || it.flushes_shared_with(state).is_some())
             .map(|it| it.until)
             .max();
         wanted.end = wanted.end.min(last.unwrap_or_default());
@@ -90,11 +95,19 @@ fn carry_out(shared: &Shared, round: &TailRound) -> Result<Tailed, Failed> {
     for gap in uncovered(in_memory, &sound).into_iter().rev() {
         sound.push(sender.send_entries(gap)?);
     }
+    // Before anything is deleted in favour of a damaged tail.
+    let last_copies = old_tails::to_salvage(state, whole, cure);
+    let has_more_to_read = scrub_tails::scrub(shared, &connection, round, (&sound, &last_copies));
+    let (known, damaged) = (damaged, scrub_tails::damaged(&connection, round));
+    sound.retain(|it| !damaged.contains(it));
     // A store that is full may have room once these have gone.
     let is_latest = || super::sweep::is_latest(shared, &connection, shard, round.generation);
-    let has_more_to_delete = old_tails::delete(shared, &connection, round, &listed, is_latest)?;
+    let has_more_to_delete =
+        old_tails::delete(shared, &connection, round, (&listed, &damaged), is_latest)?;
     let began = host::time::Instant::now();
-    while let Some(gap) = uncovered(wanted.clone(), &sound).pop()
+    // The leader hears of new damage first, since sending those reports again may fail.
+    while damaged.is_subset(&known)
+        && let Some(gap) = uncovered(wanted.clone(), &sound).pop()
         && began.elapsed() < BACKLOG_FOR
     {
         let last = state.timeline.flush_at(GroupTime(gap.end.0 - 1));
@@ -107,7 +120,7 @@ fn carry_out(shared: &Shared, round: &TailRound) -> Result<Tailed, Failed> {
     Ok(Tailed {
         whole_until: first_gap.unwrap_or(wanted.end),
         made_by: sound.iter().map(|it| it.made_at).max(),
-        has_more: first_gap.is_some() || has_more_to_delete,
+        has_more: first_gap.is_some() || has_more_to_delete || has_more_to_read,
         is_empty: sound.is_empty() && listed.is_empty(),
         clean_of: match names().any(|it| it.has_purged(&state.manifest)) {
             true => 0,

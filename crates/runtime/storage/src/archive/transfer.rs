@@ -13,7 +13,7 @@ use std::{
 
 use directory::{LogId, Object, PieceId, SegmentId};
 use segments::{CheckedPiece, Folder, ReadAhead, Source};
-use server::{Done, Transfer, TransferStep, Transferred};
+use server::{Done, Transfer, TransferStep, Transferred, state::State};
 use wire::ShardId;
 
 use super::{
@@ -29,7 +29,8 @@ const PURGE_LANES: u64 = 64;
 /// The last transfer of each part of each shard. Its leader repeats the request until it hears the outcome.
 pub type Recent = BTreeMap<Work, (u64, Transferred)>;
 
-pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
+/// Without the shard's `state`, a salvage can use no tails.
+pub fn transfer(shared: &Arc<Shared>, transfer: Transfer, state: Option<Arc<State>>) {
     let Transfer {
         id, shard, object, ..
     } = transfer;
@@ -43,7 +44,7 @@ pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
         _ => Work::Transfer(shard, object.id.piece),
     };
     answer_once(shared, key, (shard, id), move |shared| {
-        carry_out(shared, transfer)
+        carry_out(shared, transfer, state.as_deref())
     });
 }
 
@@ -66,7 +67,11 @@ pub(super) fn answer_once(
     });
 }
 
-fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String> {
+fn carry_out(
+    shared: &Shared,
+    transfer: Transfer,
+    state: Option<&State>,
+) -> Result<Transferred, String> {
     let Transfer {
         shard,
         object,
@@ -95,7 +100,7 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
                 .map_err(|error| error.to_string());
         }
         TransferStep::Salvage { from, until } => {
-            return upload_salvaged(shared, &connection, transfer, from.0..until.0)
+            return upload_salvaged(shared, &connection, transfer, from.0..until.0, state)
                 .map_err(|error| error.to_string());
         }
     }
@@ -171,12 +176,14 @@ fn upload_salvaged(
     connection: &Connection,
     transfer: Transfer,
     positions_ms: Range<u64>,
+    state: Option<&State>,
 ) -> Result<Transferred, Failed> {
     let (shard, id) = (transfer.shard, transfer.object.id);
     let replica = shared.replica(LogId::Shard(shard));
     let folder = replica.as_ref().and_then(|it| it.folder.as_ref());
     let folder = folder.ok_or(segments::Error::Unavailable(id))?;
-    let Some((file, lacks)) = purge::salvage(shared, connection, folder, id, positions_ms)? else {
+    let Some((file, lacks)) = purge::salvage(shared, connection, folder, id, positions_ms, state)?
+    else {
         return Ok(Transferred::Damaged(transfer.object));
     };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;

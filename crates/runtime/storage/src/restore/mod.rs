@@ -23,6 +23,7 @@ use server::{Backup, Checkpoint, state::State, unarchived, uncovered};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::refill::each_report_once;
 pub use self::{
     disks::{Contents, StoppedDisk},
     left_behind::{Places, read_left_behind},

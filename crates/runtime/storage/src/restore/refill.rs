@@ -15,7 +15,7 @@ use directory::{
 };
 use keys::GroupTime;
 use restore::{EarlierCounts, Holding, PartToRead, Place, Refill, Salvage, numbers_kept};
-use segments::{FIRST_KEY, Part, Source, Writer};
+use segments::{FIRST_KEY, Part, Report, Source, Writer};
 use server::reports_in;
 use wire::{SessionId, ShardId};
 
@@ -470,7 +470,6 @@ impl Reader<'_> {
         self.write(inputs, positions, id, has_makings, is_kept)
     }
 
-    /// The inputs are in order of position, and may overlap.
     fn write(
         &self,
         inputs: &[Part<'_>],
@@ -480,18 +479,28 @@ impl Reader<'_> {
         is_kept: impl Fn(SessionId, u64) -> bool,
     ) -> Result<(Vec<u8>, Description), segments::Error> {
         let mut writer = Writer::with_makings(Vec::new(), Path::new(""), has_makings)?;
-        let mut last = None;
-        let ControlFlow::Continue(()) = segments::interleave(inputs, FIRST_KEY, |report| {
-            let key = Some((report.session, report.seq));
-            if key > last
-                && positions.contains(&GroupTime(report.position_ms))
-                && is_kept(report.session, report.seq)
-            {
-                last = key;
-                writer.push(report)?;
-            }
-            Ok(ControlFlow::<Infallible>::Continue(()))
-        })?;
+        let belong = |it: &Report<&[u8]>| {
+            positions.contains(&GroupTime(it.position_ms)) && is_kept(it.session, it.seq)
+        };
+        each_report_once(inputs, belong, |it| Ok(writer.push(it).map(drop)?))?;
         Ok(writer.finish(self.shard, id)?)
     }
+}
+
+/// Shows the reports that `belong`, in order. The inputs are in order of position, and may overlap.
+pub(crate) fn each_report_once(
+    inputs: &[Part<'_>],
+    belong: impl Fn(&Report<&[u8]>) -> bool,
+    mut visit: impl FnMut(Report<&[u8]>) -> Result<(), segments::Error>,
+) -> Result<(), segments::Error> {
+    let mut last = None;
+    let ControlFlow::Continue(()) = segments::interleave(inputs, FIRST_KEY, |report| {
+        let key = Some((report.session, report.seq));
+        if key > last && belong(&report) {
+            last = key;
+            visit(report)?;
+        }
+        Ok(ControlFlow::<Infallible>::Continue(()))
+    })?;
+    Ok(())
 }

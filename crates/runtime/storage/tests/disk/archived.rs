@@ -123,6 +123,7 @@ impl Archived {
             to_read: Vec::new(),
             is_mending: false,
             expired_until: None,
+            with_losses: None,
         }
     }
 
@@ -386,6 +387,7 @@ fn a_server_that_has_not_heard_of_a_purge_sends_nothing_once_that_has_swept_the_
             to_read: Vec::new(),
             is_mending: false,
             expired_until: None,
+            with_losses: None,
         }));
         (leader.done_soon()).filter(|it| matches!(it, Done::Swept { .. }))
     });

@@ -506,6 +506,7 @@ impl Archiver {
             manifest: manifest.clone(),
             generation,
             to_read,
+            with_losses: (manifest.lost_from_the_disks().next()).map(|_| view.state.clone().into()),
             is_mending: self.bad_objects.damaged(manifest).next().is_some()
                 || self.purges.iter().any(|(it, _)| it.is_mending()),
         }));

@@ -5,7 +5,7 @@
 //! because on full disks the repair is waiting for the room that the upload will make.
 //!
 //! A purge of an archived segment goes the same way, but that each part is made from the object that it replaces.
-//! So does a *salvage*, which makes a lost part from an object that entries which were lost had archived.
+//! So does a *salvage*, which makes a lost part from an object that entries which were lost had archived, or from tails.
 //!
 //! None of this is in the log. A new leader starts again, and sweeps delete what the last one had sent.
 
