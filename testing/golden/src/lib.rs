@@ -31,9 +31,16 @@ pub fn check_since_v3<T: Value>(name: &str) {
     GroupVersion::V3.scope(|| check_file::<T>(Path::new("golden/0.3.0"), name));
 }
 
-/// Checks a stored `T` against `golden/v4/NAME.txt`, which has the first layout of group version 4, as commit 93bdb1ac wrote it.
+/// Checks a stored `T` against `golden/v4/NAME.txt`, which has the first layout of group version 4, as commit 93bdb1ac
+/// wrote it, and then against the second.
 pub fn check_since_v4<T: Value>(name: &str) {
     GroupVersion::V4.scope(|| check_file::<T>(Path::new("golden/v4"), name));
+    check_since_v4_1::<T>(name);
+}
+
+/// Checks a stored `T` against `golden/v4.1/NAME.txt`, which has the second layout, as commit 244e1462 wrote it.
+pub fn check_since_v4_1<T: Value>(name: &str) {
+    GroupVersion::V4_1.scope(|| check_file::<T>(Path::new("golden/v4.1"), name));
 }
 
 /// With `WRENFIELD_MAKE_GOLDEN=1`, a file that is missing is made first. Do that only with a release's own code.
