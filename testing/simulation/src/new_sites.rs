@@ -67,10 +67,13 @@ impl World {
 
     fn confirmation_of(&self, claim: PrefixClaim) -> Option<PrefixClaim> {
         let servers = self.servers();
-        let running = servers.iter().flat_map(|id| self.machines[id].running());
-        let seen = running.map(|it| it.server.directory().signed.prefixes.clone());
+        let held = servers.iter().filter_map(|id| {
+            let directory = self.machines[id].running()?.server.directory();
+            Some((*id, &directory.layout, &directory.signed.prefixes))
+        });
+        let seen = held.clone().map(|it| it.2.clone());
         let seen = Vec::from_iter(seen.filter(|it| !claim.is_confirmed || it.contains(&claim)));
-        claim.confirm(&seen, servers.len())
+        (claim.confirm(&seen, servers.len())).filter(|_| claim.is_witnessed(held))
     }
 
     /// Returns the new root, once it has been confirmed.

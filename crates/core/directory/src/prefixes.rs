@@ -8,20 +8,24 @@
 //! 3. Once over two thirds of the servers hold that claim, and none holds a rival, the root key *confirms* it. Only
 //!    the log that a confirmed claim names ever serves.
 //!
+//! A reader may list roots without the control group, by asking those that it knows in its regions. So step 3 also waits
+//! until every holder of one of those, a *witness*, has the claim. Whichever of them leads then vouches for no list that
+//! lacks the new root. See journal/bug-3621-a-list-could-miss-a-new-site.md.
+//!
 //! The authority remembers nothing that this depends on, so an old copy of its folder is as safe as the latest.
 //!
 //! A group that goes back to copies of its disks loses the roots that it had added since, and an unsafe recovery can
 //! forget one. Their vehicles keep their prefixes, so the root key *reserves* those. A reserved prefix is given out only
 //! when it is asked for by number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wire::{Prefix, RootPublic, SessionId, ShardId};
 
 use crate::{
-    Layout, LayoutError, Phase, Placement, REPLICAS, Region, ServerId, Shard, Signed, SiteId,
-    Statement,
+    Layout, LayoutError, LogId, Phase, Placement, REPLICAS, Region, ServerId, Shard, Signed,
+    SiteId, Statement,
 };
 
 /// The root key's word that a prefix belongs to one log. It is enough to list the root again.
@@ -79,6 +83,26 @@ impl PrefixClaim {
         is_safe.then_some(Self {
             is_confirmed: true,
             ..self
+        })
+    }
+
+    /// Whether it has a witness, given what some servers have been `seen` to hold. Confirm it only then.
+    ///
+    /// A server that holds a witness later is told so by a directory that has the claim.
+    pub fn is_witnessed<'a>(
+        &self,
+        seen: impl IntoIterator<Item = (ServerId, &'a Layout, &'a PrefixClaims)>,
+    ) -> bool {
+        let seen = Vec::from_iter(seen.into_iter().filter(|it| it.2.has_claim_for(self)));
+        let aware = BTreeSet::from_iter(seen.iter().map(|it| it.0));
+        seen.iter().any(|(_, layout, claims)| {
+            let is_aware = |id| aware.contains(id) || layout.removed.contains(id);
+            let has_it =
+                |root: &ShardId| layout.shards[root].placement.holders.iter().all(is_aware);
+            let witnesses = layout.witnesses_for(self.home);
+            claims.confirmed(self.prefix).is_some()
+                || witnesses.is_empty()
+                || witnesses.iter().any(has_it)
         })
     }
 }
@@ -240,6 +264,28 @@ impl Layout {
         self.last_serials.insert(prefix, 0);
         self.shards.insert(prefix.root(), shard);
         Ok(())
+    }
+
+    /// The roots that a reader asks, to learn of any new root of that site: those of its region, or else all.
+    fn witnesses_for(&self, site: SiteId) -> Vec<ShardId> {
+        let (near, far): (Vec<_>, _) = (self.roots())
+            .filter(|it| !self.is_yet_to_begin_again(LogId::Shard(*it)))
+            .partition(|it| self.may_hold(self.shards[it].placement.home, site));
+        if near.is_empty() { far } else { near }
+    }
+
+    /// Whether `root` may be the witness of one that is not open here. That may have been confirmed, unknown to us.
+    pub fn awaits_a_confirmation(&self, root: ShardId, claims: &PrefixClaims) -> bool {
+        claims.iter().filter(|it| !it.is_reservation()).any(|it| {
+            self.phase(it.prefix.root()) < Some(Phase::Open)
+                && self.witnesses_for(it.home).contains(&root)
+        })
+    }
+
+    /// Whether a reader of that region has a root there to ask about new ones.
+    pub fn has_a_witness_in(&self, region: &str) -> bool {
+        let mut roots = (self.roots()).filter(|it| !self.is_yet_to_begin_again(LogId::Shard(*it)));
+        roots.any(|it| self.region_of(self.shards[&it].placement.home).0.as_deref() == Some(region))
     }
 
     /// Whether a root may still be dropped: nothing has been signed for its log.

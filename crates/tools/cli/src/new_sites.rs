@@ -221,11 +221,16 @@ fn publish(
     // The record here may be old, and one server may be lying, so each server that any of them names is counted.
     let mut servers = authority.plan().members_in_service()?;
     repeat(
-        "it needs over two thirds of the servers to be running",
+        "it needs over two thirds of the servers to be running, and all that hold one of the region's earlier shards",
         || {
             let answers = group.at_each(&servers, |it| {
                 Client::directory(&it.with_timeout(PROBE_TIMEOUT))
             });
+            let seen = answers
+                .iter()
+                .filter_map(|(id, it)| Some((*id, it.as_ref().ok()?)));
+            let is_witnessed =
+                claim.is_witnessed(seen.map(|(id, it)| (id, &it.layout, &it.signed.prefixes)));
             let answers = Vec::from_iter(answers.into_values().flatten());
             let asked = BTreeSet::from_iter(servers.keys().copied());
             let layouts = answers.iter().map(|it| &it.layout);
@@ -245,7 +250,7 @@ fn publish(
             let seen = Vec::from_iter(seen.filter(|it| !claim.is_confirmed || it.contains(&claim)));
             Ok(claim
                 .confirm(&seen, servers.len())
-                .filter(|_| asked.iter().eq(servers.keys())))
+                .filter(|_| is_witnessed && asked.iter().eq(servers.keys())))
         },
     )
 }

@@ -361,3 +361,57 @@ fn a_root_that_the_directory_leaves_out_keeps_its_reports() {
     world.run_for(seconds(20));
     assert_eq!(holders(&world), 5);
 }
+
+/// Bug 3621. Three of a region's five servers go on by themselves, and hear nothing more of a root that is added there.
+#[test]
+fn a_regions_list_of_roots_is_whole_or_refused_though_its_servers_have_missed_a_new_one() {
+    for has_the_claim_reached_them in [false, true] {
+        let mut world = two_regions(9);
+        let layout = world.directory().layout.clone();
+        let of_control = layout.region_of_server(world.holders(LogId::Control)[0]);
+        let is_ours = |id: &ServerId| layout.region_of_server(*id) != of_control;
+        let ours = Vec::from_iter(world.servers().into_iter().filter(is_ours));
+        let is_reached = |it: &ShardId| is_ours(&world.holders(LogId::Shard(*it))[0]);
+        let reached = Vec::from_iter(layout.roots().filter(is_reached));
+        let site = layout.members[&ours[0]].site;
+        let claim = world.start_root(site);
+        let root = claim.prefix.root();
+        if has_the_claim_reached_them {
+            world.publish_claim(claim);
+            world.run_for(seconds(2));
+        }
+        let (stale, others) = (world.servers().into_iter()).partition(|it| ours[..3].contains(it));
+        world.inflict(Fault::Partition {
+            from: stale,
+            to: others,
+            lasts: seconds(25),
+            one_way: false,
+            stalls: false,
+        });
+        world.want_root(site);
+        world.run_for(seconds(12));
+
+        let is_open = |world: &World| world.directory().layout.roots().any(|it| it == root);
+        let was_open = is_open(&world);
+        let list =
+            |world: &mut World| world.answer_at(ours[0], Request::RootsBeside(reached.clone()));
+        match list(&mut world) {
+            Ok(Answer::Roots(roots)) => assert!(!was_open || roots.contains(&root), "{roots:?}"),
+            other => assert!(was_open, "{:?}", other.err()),
+        }
+        assert_eq!(was_open, has_the_claim_reached_them);
+
+        // Once they have heard of it, they need no other region.
+        world.run_until(TIMEOUT, |world| {
+            (!is_open(world)).then(|| "it is not open".into())
+        });
+        assert_heals(&mut world);
+        let dark = world.servers().into_iter().filter(|it| !ours.contains(it));
+        dark.for_each(|id| world.inflict(Fault::Kill(id)));
+        world.run_for(seconds(5));
+        let mut reached = reached.clone();
+        reached.push(root);
+        let answer = world.answer_at(ours[0], Request::RootsBeside(reached));
+        assert!(matches!(answer, Ok(Answer::Roots(it)) if it.contains(&root)));
+    }
+}

@@ -19,7 +19,11 @@ pub async fn roots(caller: &Caller) -> Result<Vec<ShardId>, Failure> {
     let mut reached = Vec::from_iter(layout.roots());
     // Otherwise its own list shows that this server is behind.
     let are_all_listed = (scope.sessions().iter()).all(|it| reached.contains(&it.prefix().root()));
-    if !scope.is_partial() || !are_all_listed {
+    // Only another region's roots can tell of a region's first.
+    let mut regions =
+        (scope.limits().regions.iter().flatten()).filter(|_| scope.sessions().is_empty());
+    let are_all_watched = regions.all(|it| layout.has_a_witness_in(it));
+    if !scope.is_partial() || !are_all_listed || !are_all_watched {
         return caller.ask(Request::Query(Query::Roots)).await;
     }
     reached.retain(|it| scopes::leads_to(scope, *it, layout));

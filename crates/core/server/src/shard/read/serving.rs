@@ -178,6 +178,10 @@ impl Reads {
                 let id = SessionId::new(self.shard.prefix(), within_shard);
                 self.answer(read, Ok(Answer::Found(index.find(id, rest_of_hash))), rpc);
             }
+            // A refusal would also end a call that the control group is about to answer.
+            Query::Roots
+                if (cx.layout())
+                    .awaits_a_confirmation(self.shard, &cx.directory().signed.prefixes) => {}
             // Its caller would have been refused by now, had it missed any.
             Query::Roots => self.reply(read, Reply::Done, rpc),
             Query::Feed {
