@@ -420,12 +420,12 @@ paths:
     get:
       operationId: commandTotals
       summary: Count one command's vehicles by state, over the whole fleet
-      description: A sender is told only of its own. It needs group version 4, and an answer from every shard. It may leave out vehicles whose mailboxes have forgotten the command, as `docs/commands.md` says, so compare the sum with the number that you queued.
+      description: A sender is told only of its own. It needs group version 4, and an answer from every shard. The counts are exact unless `at_least` is true.
       parameters: [{ name: id, in: path, required: true, schema: { $ref: "#/components/schemas/CommandId" } }]
       responses:
         "200":
           description: The states that any vehicle has. There are none for an unknown command.
-          content: { application/json: { schema: { type: object, required: [states], properties: { states: { type: object, additionalProperties: { type: integer, format: int64, minimum: 1 } } } } } }
+          content: { application/json: { schema: { type: object, required: [states, at_least], properties: { states: { type: object, additionalProperties: { type: integer, format: int64, minimum: 1 } }, at_least: { type: boolean, description: "Mailboxes may have forgotten or lost the command, so each count is only a lower bound. See `docs/commands.md`." } } } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/commands/relay:

@@ -43,7 +43,7 @@ group.must("autosplit", "on")
 if command("updates", *rollout).returncode:
     faults.append("the rollout does not fit")
 totals = command("updates", "totals", "--key", "update-1", "--json").stdout
-if json.loads(totals or "{}") != {"states": {"queued": COUNT}}:
+if json.loads(totals or "{}") != {"states": {"queued": COUNT}, "at_least": False}:
     faults.append(f"its totals are {totals}")
 identity = json.loads(command("updates", "status", "parked-1", "--json").stdout)["id"]
 if not is_refused(command("dispatch", "totals", "--id", identity), "no mailbox has"):

@@ -1,5 +1,5 @@
 """A rollout at a low --rate has one vehicle in each call. Its totals must count them all once mailboxes have forgotten
-it. A command for too few vehicles is not counted then, so `command totals` must say how many it found."""
+it. A command for too few vehicles is not counted then, so `command totals` must say "at least", and exit 3."""
 
 import json
 from pathlib import Path
@@ -27,7 +27,10 @@ for nth in range(34):
     send(range(10), "mode", nth)
 send(range(20), "mode", "last")
 need(len(group.must("command", "status", "van-9", "--json").splitlines()) == 33, "a mailbox to forget")
-slow = json.loads(group.must("command", "totals", "--key", "slow", "--json"))["states"]
-few = group.run("command", "totals", "--key", "few")
-is_silent = few.stdout.strip() != "4 replaced" and "forgotten" not in few.stderr
-verdict(slow != {"replaced": 20} or is_silent, f"of 20: {slow}; of 4: {few.stdout!r}, {few.stderr!r}")
+slow = json.loads(group.must("command", "totals", "--key", "slow", "--json"))
+few, as_json = (group.run("command", "totals", "--key", "few", *it) for it in ([], ["--json"]))
+told = few.returncode, few.stdout.strip(), as_json.returncode, json.loads(as_json.stdout).get("at_least")
+verdict(
+    slow != {"states": {"replaced": 20}, "at_least": False} or told != (3, "at least 2 replaced", 3, True),
+    f"of 20: {slow}; of 4: {told}",
+)

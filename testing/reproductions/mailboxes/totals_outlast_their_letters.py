@@ -17,7 +17,7 @@ def listing(numbers):
 
 
 def look():
-    seen.append(json.loads(group.must("command", "totals", "--key", "update", "--json"))["states"])
+    seen.append(json.loads(group.must("command", "totals", "--key", "update", "--json")))
 
 
 def push_out(numbers):
@@ -52,4 +52,5 @@ group.kill(1, 2, 3, 4, 5)
 group.start(1, 2, 3, 4, 5)
 group.await_health()
 push_out(range(40, 60))
-verdict(any(it != {"replaced": 60, "failed": 1} for it in seen), f"the totals were {seen}")
+exact = {"states": {"replaced": 60, "failed": 1}, "at_least": False}
+verdict(any(it != exact for it in seen), f"the totals were {seen}")

@@ -1233,17 +1233,62 @@ fn totals_count_the_letters_that_grow_old_while_their_shard_is_splitting() {
     split_shard_of(&mut world, 0);
     world.run_for(20 * SECOND);
 
-    let shards = std::collections::BTreeSet::from_iter(all.iter().map(|it| world.shard_of(*it)));
-    let count = |shard| {
-        let (id, only_from) = (ids[0], None);
+    let counts = count(&mut world, ids[0], &all);
+    assert!(counts.iter().all(|it| it.kept.is_empty()));
+    let totals = mail::ShardCounts::sum(&counts);
+    assert_eq!(totals.states, [(State::Replaced, 200)].into());
+    assert!(!totals.at_least);
+}
+
+/// Asks the shards of those vehicles.
+fn count(world: &mut World, id: CommandId, vehicles: &[usize]) -> Vec<mail::ShardCounts> {
+    let shards =
+        std::collections::BTreeSet::from_iter(vehicles.iter().map(|it| world.shard_of(*it)));
+    let ask = |shard| {
+        let only_from = None;
         let request = server::ShardRequest::CountCommand { id, only_from };
         match world.answer_to(Request::AtShard(shard, request.into())) {
             Ok(server::Answer::OfShard(server::ShardAnswer::Counts(it))) => it,
             other => panic!("{other:?}"),
         }
     };
-    let counts = Vec::from_iter(shards.into_iter().map(count));
-    assert!(counts.iter().all(|it| it.kept.is_empty()));
-    let total = mail::ShardCounts::sum(counts);
-    assert_eq!(total, [(State::Replaced, 200)].into());
+    shards.into_iter().map(ask).collect()
+}
+
+/// Bug 3620.
+#[test]
+fn totals_are_exact_or_say_that_they_are_lower_bounds() {
+    let mut world = running(36, Shape::calm(3, 2, 90));
+    let fleet = Vec::from_iter(0..90);
+    let roll_out = |world: &mut World, vehicles: &[usize], setting: &str| {
+        let sending = world.sign_command(vehicles.to_vec(), setting, b"", 60 * SECOND);
+        assert!(submit(world, &sending).iter().all(Option::is_none));
+        sending.heading.id
+    };
+    let totals = |world: &mut World, id| {
+        let totals = mail::ShardCounts::sum(&count(world, id, &fleet));
+        (totals.states.values().sum::<u64>(), totals.at_least)
+    };
+    let push_out = |world: &mut World| (0..34).for_each(|it| _ = send(world, 0, "mode", &[it]));
+
+    // While nothing has been forgotten, even one that has expired is whole.
+    let early = roll_out(&mut world, &[1, 2], "");
+    world.run_for(62 * SECOND);
+    assert_eq!(totals(&mut world, early), (2, false));
+
+    // One vehicle's many commands put in doubt only what it has forgotten uncounted.
+    let forgotten = roll_out(&mut world, &[0, 1, 2], "mode");
+    let spared = roll_out(&mut world, &[3, 4, 5], "mode");
+    push_out(&mut world);
+    let large = roll_out(&mut world, &fleet, "mode");
+    push_out(&mut world);
+    assert_eq!(totals(&mut world, forgotten), (2, true));
+    assert_eq!(totals(&mut world, spared), (3, false));
+    assert_eq!(totals(&mut world, large), (90, false));
+
+    // Mailboxes no longer have the ids of those that have expired.
+    world.run_for(62 * SECOND);
+    push_out(&mut world);
+    assert_eq!(totals(&mut world, forgotten), (2, true));
+    assert_eq!(totals(&mut world, large), (90, false));
 }

@@ -1,6 +1,11 @@
 //! Commands to vehicles, and the mailboxes in which they wait. `docs/commands.md` is the guide.
 
-use std::{collections::BTreeMap, fmt, str::FromStr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use directory::{Bucket, Directory, GroupVersion};
@@ -118,20 +123,53 @@ pub struct ShardCounts {
     pub kept: Counts,
     /// Of those that a sender sent, and that the shard of a bucket forgot. Both children of a shard have its counts.
     pub forgotten: Vec<((String, Bucket), Counts)>,
+    /// The earliest dates of issue and of expiry that it knows the command to have had.
+    pub dates: Option<(WallTime, WallTime)>,
+    /// Who is known here to have sent it.
+    pub senders: BTreeSet<String>,
+    /// For each sender whose copies of it may have been forgotten uncounted, when the last of those can have expired.
+    /// The empty name stands for any sender.
+    pub uncounted_until: Vec<(String, WallTime)>,
+    /// Now, if no mailbox has forgotten a copy that has yet to expire.
+    pub none_forgotten_at: Option<WallTime>,
+    /// A restore or an unsafe recovery may have lost any command that was signed before this.
+    pub lost_until: WallTime,
+}
+
+/// How far one command has got with the whole fleet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommandTotals {
+    /// The number of vehicles in each state that has any.
+    pub states: Counts,
+    /// Some vehicles may be left out, so each of those numbers is only a lower bound.
+    pub at_least: bool,
 }
 
 impl ShardCounts {
     /// The counts for the whole fleet, given those of all its open shards.
-    pub fn sum(shards: Vec<Self>) -> Counts {
-        let (mut total, mut seen) = (Counts::new(), std::collections::HashSet::new());
-        for Self { kept, forgotten } in shards {
-            let new = forgotten.into_iter().filter(|it| seen.insert(it.0.clone()));
-            for (state, count) in kept.into_iter().chain(new.flat_map(|it| it.1)) {
-                let sum = total.entry(state).or_default();
-                *sum = sum.saturating_add(count);
-            }
+    pub fn sum(shards: &[Self]) -> CommandTotals {
+        let (mut states, mut seen) = (Counts::new(), std::collections::HashSet::new());
+        let forgotten = shards.iter().flat_map(|it| &it.forgotten);
+        let forgotten = forgotten.filter(|it| seen.insert(&it.0)).map(|it| &it.1);
+        for (&state, &count) in (shards.iter().map(|it| &it.kept).chain(forgotten)).flatten() {
+            let sum = states.entry(state).or_default();
+            *sum = sum.saturating_add(count);
         }
-        total
+        states.retain(|_, count| *count > 0);
+        let dates = shards.iter().filter_map(|it| it.dates);
+        let (issued, expires) =
+            (dates.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))).unwrap_or_default();
+        let senders = BTreeSet::from_iter(shards.iter().flat_map(|it| &it.senders));
+        let may_be_its = |(sender, until): &(String, WallTime)| {
+            issued < *until && (sender.is_empty() || senders.is_empty() || senders.contains(sender))
+        };
+        let may_be_short = |it: &Self| {
+            issued < it.lost_until
+                || it.uncounted_until.iter().any(may_be_its)
+                    && it.none_forgotten_at.is_none_or(|now| expires <= now)
+        };
+        let at_least = shards.iter().any(may_be_short);
+        CommandTotals { states, at_least }
     }
 }
 

@@ -8,8 +8,8 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use types::mail;
 pub use types::mail::{
-    Action, Counts, Cursor, MAX_BYTES, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Reading, Refused, State,
-    Totals,
+    Action, CommandTotals, Counts, Cursor, MAX_BYTES, MAX_LIFE, MAX_VEHICLES_IN_A_CALL, Reading,
+    Refused, State, Totals,
 };
 pub use wire::{Command, CommandId, Handled};
 use wire::{CommandSignature, RootKey, SessionId};
@@ -167,13 +167,6 @@ pub struct Commands {
     /// A shard that had no room is due to split. Send the same command again for the vehicles that were refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub making_room: bool,
-}
-
-/// How far one command has got with the whole fleet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommandTotals {
-    /// The number of vehicles in each state that has any.
-    pub states: Counts,
 }
 
 /// One command for one vehicle.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use api::{
     Identity, Problem,
-    commands::{CommandTotals, Commands, CursorText, FeedQuery, Selection, SignedCommand},
+    commands::{Commands, CursorText, FeedQuery, Selection, SignedCommand},
     relay::{Errands, Relayed},
 };
 use axum::{
@@ -184,16 +184,18 @@ async fn relay(Extension(caller): Api, Json(Errands { vehicles }): Json<Errands>
 async fn totals(Extension(caller): Api, Path(id): Path<String>) -> Reply {
     let (id, only_from) = (id.parse().map_err(invalid)?, sender_of(&caller));
     let (mut shards, directory) = (routing::open_shards(&caller).await?, caller.directory()?);
-    // Its mailboxes are gone.
-    shards.retain(|it| !directory.layout.has_given_up(LogId::Shard(*it)));
+    // Its mailboxes are gone, and nothing says what they had.
+    let is_given_up = |it: &mut _| directory.layout.has_given_up(LogId::Shard(*it));
+    let has_lost_any = shards.extract_if(.., is_given_up).count() > 0;
     let calls = Vec::from_iter(shards.into_iter().map(|shard| {
         let (caller, only_from) = (caller.clone(), only_from.clone());
         let request = Request::AtShard(shard, ShardRequest::CountCommand { id, only_from }.into());
         async move { caller.ask::<ShardCounts>(request).await }
     }));
     let answers = stream::iter(calls).buffer_unordered(SHARDS_AT_A_TIME);
-    let states = ShardCounts::sum(answers.try_collect().await?);
-    Ok(Json(CommandTotals { states }).into_response())
+    let mut totals = ShardCounts::sum(&answers.try_collect::<Vec<_>>().await?);
+    totals.at_least |= has_lost_any;
+    Ok(Json(totals).into_response())
 }
 
 async fn mailbox(Extension(caller): Api, Session(session): Session) -> Reply {

@@ -197,7 +197,7 @@ impl Command {
                 Fleet::Register(command) => command.run(paths),
                 Fleet::Vehicle(command) => command.run(paths),
                 Fleet::Vehicles(command) => command.run(paths),
-                Fleet::ToVehicles(command) => command.run(paths),
+                Fleet::ToVehicles(command) => return command.run(paths),
                 Fleet::Revoke(command) => command.run(paths),
                 Fleet::Erase(command) => command.run(paths),
                 Fleet::Confirm(command) => command.run(paths),

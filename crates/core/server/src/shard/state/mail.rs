@@ -410,16 +410,34 @@ impl Mailboxes {
         self.letters_by_id.get(&id) >= Some(&MANY_LETTERS)
     }
 
-    /// Of the letters with this id. It looks at every batch.
-    pub fn counts(&self, id: CommandId, is_wanted: impl Fn(&Batch) -> bool) -> Counts {
-        let (mut counts, batches) = (Counts::new(), self.batches.values());
-        for batch in batches.filter(|it| it.heading.id == id && is_wanted(it)) {
-            for (state, count) in State::ALL.into_iter().zip(batch.states) {
-                *counts.entry(state).or_default() += u64::from(count);
-            }
-        }
-        counts.retain(|_, count| *count > 0);
-        counts
+    /// Those with this id, each with its letters' states. It looks at every batch.
+    pub fn batches_of(&self, id: CommandId) -> impl Iterator<Item = (&Batch, Counts)> {
+        let batches = self.batches.values().filter(move |it| it.heading.id == id);
+        batches.map(|batch| {
+            let counts = State::ALL.into_iter().zip(batch.states.map(u64::from));
+            (batch, counts.filter(|it| it.1 > 0).collect())
+        })
+    }
+
+    /// Whether a letter that has yet to expire may have been forgotten under this id. It looks at every mailbox.
+    pub fn may_have_forgotten(
+        &self,
+        id: CommandId,
+        date: WallTime,
+        founded_on: GroupVersion,
+    ) -> bool {
+        self.marks.first_issued(id, date).is_some()
+            || self.mailboxes.values().any(|it| {
+                it.spent.may_have_forgotten(id, date)
+                    || founded_on < GroupVersion::V3 && date < it.unlisted_until()
+            })
+    }
+
+    /// No letter that has been forgotten expires later.
+    pub fn forgotten_until(&self, date: WallTime) -> WallTime {
+        let of_dropped_mailboxes = Some(date).filter(|_| self.has_had_any());
+        let dates = self.mailboxes.values().map(|it| it.forgotten.1);
+        dates.chain(of_dropped_mailboxes).max().unwrap_or_default()
     }
 
     /// What a sender's pending letters count for. It looks at every batch.

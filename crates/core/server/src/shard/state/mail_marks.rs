@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use directory::Bucket;
 use keys::WallTime;
 use serde::{Deserialize, Serialize};
-use types::mail::Counts;
-use wire::CommandId;
+use types::mail::{Counts, State};
+use wire::{CommandId, Prefix};
 
 /// Each page of a split has them all, which is about 120 kB.
 const MAX_ROLLOUTS: usize = 4096;
 /// Likewise about 60 kB. Beyond this, those of the commands that expire first go.
 const MAX_TALLIES: usize = 1024;
+/// The tallies under this id have no counts. Each says when the last letter expires that its sender has had forgotten
+/// uncounted, or whose tally has gone.
+pub(crate) const UNCOUNTED: CommandId = CommandId(*b"uncounted until.");
 /// Stands for a sender whose name is forgotten or lost.
 pub(crate) const ANY_SENDER: &str = "";
 /// For each sender. Beyond this the oldest two become one, which may fail a first reading that has missed nothing.
@@ -41,6 +44,22 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// The counts of one that is begun before any letter is forgotten. No forgotten letter is pending, so this marks it.
+    pub const FROM_THE_START: (State, u64) = (State::Queued, 0);
+
+    pub fn is_from_the_start(&self) -> bool {
+        self.counts.contains_key(&Self::FROM_THE_START.0)
+    }
+
+    fn of_the_uncounted(sender: &str, expires: WallTime) -> Self {
+        Self {
+            sender: sender.into(),
+            bucket: Bucket::whole(Prefix(0)),
+            expires,
+            counts: Counts::new(),
+        }
+    }
+
     pub fn is_of(&self, sender: &str, bucket: Bucket) -> bool {
         self.sender == sender && self.bucket == bucket
     }
@@ -105,6 +124,22 @@ impl Marks {
         }
     }
 
+    pub fn of_the_uncounted(sender: &str, expires: WallTime) -> Self {
+        Self::of_a_tally(UNCOUNTED, Tally::of_the_uncounted(sender, expires))
+    }
+
+    /// Those of a command.
+    pub fn tallies_of(&self, id: CommandId) -> &[Tally] {
+        let all = self.tallies.get(&id).filter(|_| id != UNCOUNTED);
+        all.map_or(&[], Vec::as_slice)
+    }
+
+    /// See [`UNCOUNTED`].
+    pub fn uncounted(&self) -> impl Iterator<Item = (&str, WallTime)> {
+        let all = self.tallies.get(&UNCOUNTED).into_iter().flatten();
+        all.map(|it| (it.sender.as_str(), it.expires))
+    }
+
     /// Of the forgotten results that come `after` that place, these include the latest, and the last to be forgotten.
     pub fn results_after(
         &self,
@@ -163,14 +198,20 @@ impl Marks {
                 let ours = ours.counts.entry(state).or_default();
                 *ours = count.max(*ours);
             }
+            ours.expires = ours.expires.max(theirs.expires);
             return;
         }
         all.push(theirs.clone());
-        if self.tallies.values().map(Vec::len).sum::<usize>() > MAX_TALLIES {
-            let expiries =
-                (self.tallies.iter()).map(|(id, it)| (it.iter().map(|it| it.expires).max(), *id));
+        let of_commands = self.tallies.iter().filter(|it| *it.0 != UNCOUNTED);
+        if id != UNCOUNTED && of_commands.clone().map(|it| it.1.len()).sum::<usize>() > MAX_TALLIES
+        {
+            let expiries = of_commands.map(|(id, it)| (it.iter().map(|it| it.expires).max(), *id));
             let (_, first) = expiries.min().expect("it has many");
-            self.tallies.remove(&first);
+            for gone in self.tallies.remove(&first).into_iter().flatten() {
+                if gone.counts.values().any(|it| *it > 0) {
+                    self.add(&Self::of_the_uncounted(&gone.sender, gone.expires));
+                }
+            }
         }
     }
 
@@ -184,6 +225,22 @@ impl Marks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tally_that_is_pushed_out_leaves_word_of_that() {
+        let mut marks = Marks::default();
+        let id = |nth: usize| CommandId((nth as u128).to_be_bytes());
+        for nth in 1..=MAX_TALLIES + 2 {
+            let tally = Tally {
+                counts: [(State::Done, 9)].into(),
+                ..Tally::of_the_uncounted("updates", WallTime(nth as u64))
+            };
+            marks.add(&Marks::of_a_tally(id(nth), tally));
+        }
+
+        assert_eq!([2, 3].map(|it| marks.tallies_of(id(it)).len()), [0, 1]);
+        assert!(marks.uncounted().eq([("updates", WallTime(2))]));
+    }
 
     #[test]
     fn no_reader_misses_a_result_untold_however_many_are_forgotten_newest_first() {

@@ -90,6 +90,13 @@ impl SpentIds {
         self.pushed_out.values().any(|until| date < *until)
     }
 
+    /// Whether a letter that has yet to expire may have been forgotten under this id.
+    pub fn may_have_forgotten(&self, id: CommandId, date: WallTime) -> bool {
+        let is_of_a_letter = |fate| !matches!(fate, Fate::Barred | Fate::BarredBy(_));
+        self.with(id, date).any(|it| is_of_a_letter(it.fate))
+            || (self.pushed_out.iter()).any(|(fate, until)| is_of_a_letter(*fate) && date < *until)
+    }
+
     pub fn has(&self, id: CommandId, fate: Fate, date: WallTime) -> bool {
         self.with(id, date).any(|it| it.fate == fate)
     }

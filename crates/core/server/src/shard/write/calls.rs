@@ -60,7 +60,7 @@ impl Leader {
             Call::AtShard(ref request)
                 if let ShardRequest::CountCommand { id, only_from } = &**request =>
             {
-                return self.count_command(*id, only_from.as_deref(), view);
+                return self.count_command(*id, only_from.as_deref(), view, cx.directory());
             }
             Call::Mail(ref request) => return self.serve_mail(request, view, cx),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),

@@ -7,7 +7,7 @@ mod send;
 mod tally;
 mod vehicles;
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, bail, ensure};
 use api::commands::{Action, CommandId, MAX_VEHICLES_IN_A_CALL, Signer, State};
@@ -32,7 +32,8 @@ enum Verb {
     Send(send::Send),
     /// Show a vehicle's commands, or how far one has got with many vehicles
     Status(Selection),
-    Totals(Totals),
+    /// Count one command's vehicles by state, over the whole fleet and with no list. It exits 3 if some may be left out
+    Totals(Inquiry),
     /// End a command for the vehicles that have never been offered it. It fails if any other remains
     Cancel {
         /// Stop offering it to those others too, though they may carry it out all the same
@@ -69,21 +70,15 @@ struct Selection {
     #[arg(long, group = "Vehicles")]
     held: bool,
     #[command(flatten)]
-    which: Which,
-    /// Print a line of JSON for each vehicle's command
-    // It gives output that a program can parse. Off by default, since people read the plain form more easily.
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    target: Target,
+    inquiry: Inquiry,
 }
 
-/// Count one command's vehicles by state, over the whole fleet and with no list
+/// The flags of each verb that asks about a command.
 #[derive(clap::Args)]
-struct Totals {
+struct Inquiry {
     #[command(flatten)]
     which: Which,
-    /// Print {"states": {STATE: COUNT}}
+    /// Print JSON: a line for each vehicle's command, or one for totals
     // It gives output that a program can parse. Off by default, since people read the plain form more easily.
     #[arg(long)]
     json: bool,
@@ -91,8 +86,8 @@ struct Totals {
     target: Target,
 }
 
-impl Totals {
-    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+impl Inquiry {
+    fn print_totals(self, paths: &Paths) -> anyhow::Result<ExitCode> {
         let id = (self.which.id(&self.target, paths)?)
             .context("say which command, with --key or --id")?;
         let totals = (self.target.connect(paths)?).ask(|it| it.command_totals(id))?;
@@ -100,15 +95,19 @@ impl Totals {
             !totals.states.is_empty(),
             "no mailbox has {id}, or remembers it"
         );
-        eprintln!(
-            "found for {}; if it was queued for more, their mailboxes have forgotten it",
-            crate::text::count(totals.states.values().sum::<u64>(), "vehicle")
-        );
-        match self.json {
-            true => println!("{}", serde_json::to_string(&totals)?),
-            false => Tally::of_totals(totals.states).print(),
+        let counts = Tally::of_totals(totals.states.clone()).counts();
+        match (self.json, totals.at_least) {
+            (true, _) => println!("{}", serde_json::to_string(&totals)?),
+            (false, true) => println!("at least {counts}"),
+            (false, false) => println!("{counts}"),
         }
-        Ok(())
+        if !totals.at_least {
+            return Ok(ExitCode::SUCCESS);
+        }
+        eprintln!(
+            "some mailboxes may have forgotten or lost the command, so vehicles may be left out; `wrenfield command feed` gives each result as it comes"
+        );
+        Ok(ExitCode::from(3))
     }
 }
 
@@ -125,18 +124,19 @@ impl Which {
 }
 
 impl Command {
-    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
         match self.verb {
             Verb::Send(send) => send.run(paths),
             Verb::Status(selection) => selection.act(Action::Look, paths),
-            Verb::Totals(totals) => totals.run(paths),
+            Verb::Totals(inquiry) => return inquiry.print_totals(paths),
             Verb::Cancel { selection, force } => match force {
                 true => selection.act(Action::Abandon, paths),
                 false => selection.act(Action::Cancel, paths),
             },
             Verb::Release(selection) => selection.act(Action::Release, paths),
             Verb::Feed(feed) => feed.run(paths),
-        }
+        }?;
+        Ok(ExitCode::SUCCESS)
     }
 }
 
@@ -162,16 +162,21 @@ fn sender_folder(target: &Target, paths: &Paths) -> anyhow::Result<PathBuf> {
 
 impl Selection {
     fn act(self, action: Action, paths: &Paths) -> anyhow::Result<()> {
-        let id = self.which.id(&self.target, paths)?;
-        let mut group = self.target.connect(paths)?;
+        let Inquiry {
+            which,
+            json,
+            target,
+        } = self.inquiry;
+        let id = which.id(&target, paths)?;
+        let mut group = target.connect(paths)?;
         let (mut tally, calls) = if self.held {
             let mut held = held_in(&mut group)?;
             held.retain(|its, _| id.is_none() || *its == id);
-            (Tally::of_many(self.json), held)
+            (Tally::of_many(json), held)
         } else {
             let list = self.vehicles.resolve(&group, paths)?;
             let calls = [(id, list.sessions.clone())].into();
-            (Tally::new(list, self.json), calls)
+            (Tally::new(list, json), calls)
         };
         for (id, sessions) in calls {
             match (id, action, &sessions[..]) {

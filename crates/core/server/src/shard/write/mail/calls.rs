@@ -178,7 +178,9 @@ impl Leader {
                 payload: payload.clone(),
                 vehicles: new,
             };
+            self.note_the_upgrade(view, cx.directory());
             self.change_mail(Change::Accept(accepted), view);
+            self.begin_tally(heading, view, cx.directory());
             let may_have_been_lost = heading.issued < self.date_of_last_loss(view);
             for session in sessions {
                 self.settle_newest(session, &heading.setting, may_have_been_lost, view);

@@ -159,8 +159,11 @@ impl Leader {
 
     /// Call on each tick.
     pub fn sweep_mail(&mut self, view: &LeaderView<'_>, cx: &Context) {
-        if self.mail.boxes.is_empty() || view.state.stage == state::Stage::Importing {
+        if view.state.stage == state::Stage::Importing {
             return;
+        }
+        if self.mail.boxes.has_had_any() {
+            self.note_the_upgrade(view, cx.directory());
         }
         let sessions = self.mail.boxes.sessions_from(self.mail.next_swept);
         let mut sessions = Vec::from_iter(sessions.take(SWEPT_A_TICK + 1));
