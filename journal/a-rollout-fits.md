@@ -39,4 +39,4 @@ Each batch counts its letters by state in memory, so a shard answers with one pa
 
 A shard that is over half full forgets an ended letter after an hour, so those counts alone would lose a large rollout's `done` and `failed` long before it ended.
 The shard therefore logs a count of the letters that it forgets, under its own bucket. Counts only rise, so a page of a split may come twice. Both children keep their parent's, and the server that adds them up takes each bucket once.
-`mailboxes/totals_outlast_their_letters.py` holds that through two splits and a blackout. A parent [forgets nothing](a-second-look-at-access-and-commands.md) between its close and its child's import, since neither would count that.
+`mailboxes/totals_outlast_their_letters.py` holds that through two splits and a blackout. A parent [forgets nothing](a-second-look-at-access-and-commands.md) between its close and its child's import, since neither would count that. Where a shard has not counted, totals now [say so](bug-3620-totals-were-silently-short.md).

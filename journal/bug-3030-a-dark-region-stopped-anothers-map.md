@@ -13,7 +13,7 @@ Both begin with the list of roots, and a server's directory may have missed a ne
 | Ask only the roots that the reader reaches | Built. It changes no message between servers |
 
 A reader that is limited to regions, or to a list, now needs the control group or all of its own roots.
-That is weaker than before in one way: with the control group down, a list is short if the server that was called and the leaders of all those roots have missed a new site, and those are now fewer. If a reader's own list of vehicles has a prefix that the server lacks, every root is asked as before.
+That is weaker than before in one way: with the control group down, a list is short if the server that was called and the leaders of all those roots have missed a new site, and those are now fewer. [Bug 3621](bug-3621-a-list-could-miss-a-new-site.md) closed that. If a reader's own list of vehicles has a prefix that the server lacks, every root is asked as before.
 
 A reader of the whole fleet is still refused, since half a fleet must not pass for all of it.
 
