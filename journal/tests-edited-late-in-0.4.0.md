@@ -29,3 +29,12 @@ Bugs 1281, 1282, 1560, 1561 and 1963 left the README's known issues for [the lim
 | The two tests of dark sites, in `paths.rs` | 360 ms became 300, and 600 became 400 | They are stricter |
 
 The range's other removed assertions were moved, reworded or are judged in the two entries above. No test gained `#[ignore]` or `#[should_panic]`, and no line left a file of `cases`.
+
+## Two later edits
+
+A second reader, who wrote neither, judged these and ran them.
+
+| Test | Edit | Verdict |
+|---|---|---|
+| `few_open_files_end_a_server.py` | 00c03402 begins its limits two above the descriptors that the server holds, and not at 26 | **It could have been weaker, and is mended.** The bug needs a try that opens the storage and cannot listen. In one run the limits went from 31 to 41, and 37 to 40 were such tries. But a count that is taken before the server has closed its files would begin beyond them, and pass. The case now gives no verdict unless it has met one |
+| `log_reader_stops.py` | daa3f483 and 8a96d6f1 fill the log with an enroller's refused calls, since an admin's now go to the audit log | **As strict.** It makes as many calls on one connection, each must be answered, and it still fails unless the metrics count a dropped line. An admin's `revoke` is still made with the pipe full. The metrics are now read on a new connection, which asks no less |

@@ -7,7 +7,7 @@ import resource
 import subprocess as sp
 import sys
 
-from group import BINARY, Group, verdict
+from group import BINARY, Group, need, verdict
 from restore_rig import wait_for
 
 FILES = resource.RLIMIT_NOFILE
@@ -44,6 +44,8 @@ for limit in range(held + 2, 100):
         verdict(True, f"with a limit of {limit} open files, the server exited")
     if progress()[1] > before[1]:
         break
+log = open(f"{group.root}/server1.log").read()
+need("the operating system failed us" in log, "a try that opened its storage, and could not listen too")
 resource.prlimit(server.pid, FILES, (most, most))
 wait_for("health", lambda: group.status().get("condition") == "healthy")
 verdict(False, f"the server lived through every limit up to {limit}, and rejoined")
