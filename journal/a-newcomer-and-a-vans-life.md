@@ -38,7 +38,7 @@ These were tried by hand:
 - **101 ways to save two lists.** 63 gave the same result as a clean file. One, with no names, went by its sessions. The rest were refused with the cause, such as a total's row.
 - **The silent,** after an erasure, a new tracker, a split, two deaths and a restore from the store. With three of five servers dead the list failed, and the gauge had no sample.
 - **`erase --until` before a lost span,** for vans that had reports before it, in it and after it. Each count was right.
-- **A real Prometheus,** set up as the guide says, on the two million. Through a split and a server's death, each sample of the total was exactly 1,995,000, the number not revoked. After the split it was absent for two samples.
+- **A real Prometheus,** set up as the guide says, on the two million. Through a split and a server's death, each sample of the total was exactly 1,995,000, the number not revoked. It was absent for two samples after the split, and one after the death. `WrenfieldVehiclesFallenSilent` fired about 17 minutes after the fleet had stopped, with that server still dead.
 
 We guessed that a restore would forget when vans were last heard, and that a query by date would give a buyer the count of reports before any time. Neither is so.
 
