@@ -553,13 +553,17 @@ impl Leader {
             held.requester.origin.server,
             view.date,
         );
+        let word = match verdict {
+            Verdict::Saved { .. } => self.word_for(held.packet().session, view),
+            _ => None,
+        };
         self.withhold(
             held.requester,
             ResponseBody::Verdicts {
                 key_step: view.epochs.key_step,
                 verdicts: vec![(held.id, verdict)],
                 lag_ms: 0,
-                mail: Vec::new(),
+                mail: Vec::from_iter(word.map(|it| (held.id, it))),
             },
         );
         verdict

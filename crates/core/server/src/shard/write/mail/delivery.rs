@@ -33,10 +33,23 @@ impl Leader {
                 let request = MailRequest::parse(request)?;
                 Mail::Reply(self.reply_to(forwarded.session(), request, bytes, view, cx)?)
             }
-            _ if self.mail.boxes.totals().pending == 0 => return None,
-            _ => Mail::Waiting(waiting(self.next_letter(forwarded.session(), view.date)?.1)),
+            _ => self.word_for(forwarded.session(), view)?,
         };
         Some((forwarded.id(), mail))
+    }
+
+    /// Word that a command waits, for a packet that has been saved.
+    #[inline]
+    pub(in crate::shard::write) fn word_for(
+        &self,
+        session: SessionId,
+        view: &LeaderView<'_>,
+    ) -> Option<Mail> {
+        if self.mail.boxes.totals().pending == 0 {
+            return None;
+        }
+        let (_, batch) = self.next_letter(session, view.date)?;
+        Some(Mail::Waiting(waiting(batch)))
     }
 
     /// One at a time, so that none overtakes another. One that the vehicle has is still offered, in case it has lost
