@@ -188,6 +188,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "it has waited"]
+    fn known_issue_3720_replays_do_not_put_a_vehicles_turn_off() {
+        let mut turns = begun();
+        let due = ms(2000) + turns.on_refused(VAN, ms(3000), ms(2000));
+
+        // A receiver treats a replay as it does any packet of that session.
+        for at in (2100..5000).step_by(100) {
+            if turns.claim_of(VAN, ms(at)) == Some(Claim::None) {
+                turns.on_refused(VAN, ms(3000), ms(at));
+            }
+        }
+
+        let claim = turns.claim_of(VAN, due);
+        assert_eq!(claim, Some(Claim::Waited), "it has waited");
+    }
+
+    #[test]
     fn short_bouts_begin_no_turns_and_all_is_forgotten_once_the_last_vehicle_is_due_back() {
         let mut turns = Turns::default();
         for at in (0..10_000).step_by(100).filter(|it| it % 1500 < 1000) {

@@ -477,6 +477,21 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic = "its ancestors"]
+    fn known_issue_3722_a_childs_lost_span_leaves_out_what_it_inherited() {
+        let (shard, inherited_until) = (ShardId(0x1_0000), GroupTime(5_000));
+        let mut state = State::new(shard);
+        state.inherited_until = inherited_until;
+        state.timeline.add_reports(GroupTime(9_000));
+        state.timeline.flush(GroupTime(0));
+
+        let gap = state.gap(shard, Piece::of(SessionId(1)), 0..1);
+
+        let split = state.calendar.date_of(inherited_until);
+        assert!(gap.from >= split, "it covers the reports of its ancestors");
+    }
+
+    #[test]
     fn entries_and_states_of_an_unknown_version_are_not_read() {
         let entry = [&[10][..], &[0; entry::HEADER_BYTES]].concat();
         let state = encoding::to_bytes(&(20u8, State::new(ShardId(0))));
