@@ -55,4 +55,4 @@ It now sends any that have waited that long. `a_loop_whose_thread_does_not_run_s
 
 In run 3572 a restore from the archive lost a command, and the vehicle's result was then saved with no sender. The sender's `status` said `no_such_command`, while the readers' feed had the result before and after.
 [The guide](../docs/commands.md#promises) shows such a result only to admins and readers, so the server was right, and light voters had no part in it.
-[The patch](promises-with-light-voters-and-a-relay.patch) excuses just that answer. With it that record holds, and all 94 doctored ones are still rejected. It is not applied, since nobody else has checked it.
+A patch excused just that answer. With it that record held, and all 94 doctored ones were still rejected. [The next check](the-check-of-0.4.0.md#the-judge-of-commands) reviewed and applied it.

@@ -41,6 +41,7 @@ from record import (
 )
 from wire import CLOCK_BYTES, DETAILS_BYTES, Outcome, Position
 
+SPOILER = b"lost in a restore"
 MAX_UNSEEN_ACKS = 2**18
 OLD_KEY_LIMIT_S = 10
 # From docs/health.md: how old the evidence for `healthy` may be. An archive's is older.
@@ -64,6 +65,8 @@ class Checker:
         """Every position in any ack lies on the history that is left at the end."""
         for answer in self.positions:
             position, chain = answer.ack.position, self.chains.get(answer.session)
+            at, spoilt_chain = self.spoilings.get(answer.session, (inf, None))
+            chain = spoilt_chain if answer.at >= at else chain
             if chain:
                 yield chain[position.next : position.next + 1] == [position], ("lost or altered", answer)
 
@@ -436,6 +439,21 @@ class Checker:
             s: list(accumulate(reports, Position.after, initial=Position()))
             for s, reports in self.histories.items()
         }
+
+    @cached_property
+    def spoilings(self):
+        """When each session took the spoilt hash of docs/protocol.md, and its positions from then on.
+        Only one whose reports an unsafe recovery has named as lost may take it, and only once."""
+        named, found = {it.session for it in self.record[History] if it.was_named_as_lost}, {}
+        lost_at = min((loss.began for loss in self.record[Abandoned]), default=inf)
+        for answer in self.positions_ever:
+            session, count = answer.session, answer.ack.position.next
+            if session in named - found.keys() and answer.at > lost_at:
+                for chain in self.chains[session][count : count + 1]:
+                    if answer.ack.position == (spoilt := Position(count, chain.after(SPOILER).hash)):
+                        later = accumulate(self.histories[session][count:], Position.after, initial=spoilt)
+                        found[session] = answer.at, [None] * count + list(later)
+        return found
 
     @cached_property
     def copies(self):

@@ -91,6 +91,7 @@ class History(NamedTuple):
     session: int
     reports: list[tuple[int, bytes]]
     drained: bool  # its vehicle follows the rules and holds nothing more
+    was_named_as_lost: bool = False  # by an unsafe recovery, so its beginning is from an earlier read
 
 
 class Fed(NamedTuple):

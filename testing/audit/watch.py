@@ -231,7 +231,9 @@ class Watch:
             drained = driver in self.honest and not driver.vehicle.held
             self.record.add(read)
             driver.link.settle([report for _, report in beginning + read.reports])
-            self.record.add(History(read.at, driver.session, beginning + read.reports, drained))
+            self.record.add(
+                History(read.at, driver.session, beginning + read.reports, drained, bool(beginning))
+            )
         return read
 
 

@@ -4,6 +4,7 @@ import shutil
 import signal
 import statistics
 import time
+from pathlib import Path
 
 import https
 from group import noise
@@ -14,6 +15,7 @@ from kit import (
     connect,
     eventually,
     files_with,
+    groups,
     heal,
     health,
     saved,
@@ -22,7 +24,7 @@ from kit import (
     shard,
     with_a_van,
 )
-from rig import Rig, behind_proxies
+from rig import Rig, behind_proxies, flip
 from wire import Outcome
 
 
@@ -217,3 +219,26 @@ def former_voters_do_no_harm_and_a_revived_log_is_shut_out():
         group.restart_empty(server)
     eventually("all is repaired", is_repaired)
     assert group.send("van", ["last"], via=1, patience=WAIT_S) and len(saved(group, via=4)) == 23
+
+
+def a_vehicle_takes_only_a_list_that_its_root_has_signed():
+    """P470, P471, P472. Its home is dead, and two further addresses are not."""
+    groups.append(group := Rig([2, 2, 1]).found())
+    plan = Path(group.root, "plan.toml")
+    further = (
+        f'[[further]]\naddress = "{group.addresses(n)[0]}"\nsites = ["s{(n + 1) // 2}"]\n' for n in (1, 3, 5)
+    )
+    plan.write_text(plan.read_text() + "".join(further))
+    group.must("init", "--update", plan)
+    group.must("addresses", "publish", "--yes")
+    for name in "van", "fooled", "fetching":
+        group.must("enroll", name, "--home", "s2")
+    list_of = lambda name: Path(group.dir, "vehicles", name, "addresses.bin")
+    flip(list_of("fooled"), 3)  # another serial, under the same signature
+    list_of("fetching").unlink()
+    assert group.send("fetching", noise(300), via=1, patience=WAIT_S)
+    group.kill(1)
+    assert group.send("van", ["by another address"], via=1, patience=WAIT_S)
+    assert group.send("fetching", ["by the list that it fetched"], via=1, patience=WAIT_S)
+    assert not group.send("fooled", ["by a forged list"], via=1, patience=15)
+    assert saved(group, "van", via=3) == [b"by another address"] and saved(group, "fooled", via=3) == []

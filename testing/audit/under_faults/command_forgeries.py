@@ -32,11 +32,27 @@ def forgeries(truth):
         yield promises.DURABLE, [e], [{**e, "told": [], "refused": [[it["v"], "no_such_command"]]}]
         for change in ({"state": "queued"}, {"result": "forged"}, {"result": None}):
             yield promises.DURABLE, [e], [{**e, "told": [{**it, **change}]}]
+        yield (
+            promises.DURABLE,
+            [e],
+            [{**e, "verb": "status", "told": [], "refused": [[it["v"], "no_such_command"]]}],
+        )
+        yield promises.UNSHOWN, [e], [{**e, "verb": "status", "told": [{**it, "sender": ""}]}]
         yield promises.ONCE, [], [offer(it, e["t1"] + 1e-3)]
         yield promises.FINAL, [e], [{**e, "verb": "cancel", "refused": []}]
         yield promises.TRUE, truth.command(it).of["finished"], []
     if e := first(e for e, it in answers if len(truth.others(it["v"], e, e["t0"])) < promises.MAX_PENDING):
         yield promises.TRUE, [e], [{**e, "told": [], "refused": [[e["vs"][0], "mailbox_full"]]}]
+    is_sure = lambda e, it: not truth.main.h(e) and not truth.may_be_forgotten(truth.command(it), e)
+    if e := first(
+        e
+        for e, it in answers
+        if it["state"] == "abandoned"
+        and is_sure(e, it)
+        and truth.known(truth.command(it), e)
+        and not truth.is_after_a_loss(e)
+    ):
+        yield promises.TRUE, [e], [{**e, "verb": "send", "refused": [[e["vs"][0], "too_old"]]}]
     if e := first(of["taken"]):
         yield promises.SIGNED, [e], [{**e, "content": {**e["content"], "payload": "another"}}]
         yield promises.SIGNED, [], [{**e, "v": -1}]

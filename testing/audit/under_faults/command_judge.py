@@ -20,6 +20,7 @@ LOCKED_OUT = "a revoked vehicle or a replaced key gets no command"
 TRUE = "a command's state or refusal has its cause"
 FEED = "the feed of commands skips nothing"
 HINTED = "an ack says whether a command waits"
+UNSHOWN = "no sender is shown a result that has no sender"
 
 RELEASED = "offers of commands that had been held"
 NEVER_OFFERED = {"cancelled", "replaced", "expired", "revoked"}
@@ -44,6 +45,7 @@ class Command:
         self.calls = defaultdict(list)  # by verb: when each began, and when it was answered
         self.of = defaultdict(list)  # the vehicle's events
         self.pending_at = [signed["t1"]]  # times before which it had not ended
+        self.told_with_no_sender = set()  # times
         self.known = []  # each state that it surely reached, and by when
 
     def first(self):
@@ -111,6 +113,8 @@ class CommandJudge:
                 )
         for it in e.get("told", []):
             know(self.command(it), it["state"])
+            if self.command(it) and not it["sender"]:
+                self.command(it).told_with_no_sender.add(e["t1"])
 
     def judge(self):
         for e in self.events:
@@ -246,6 +250,8 @@ class CommandJudge:
         refused = dict(e["refused"])
         if e["id"] and {it["v"] for it in e["told"]} | set(refused) != set(e["vs"]):
             self.fail(TRUE, e, "it does not speak of just those vehicles")
+        if e["verb"] == "status" and not all(it["sender"] for it in e["told"]):
+            self.fail(UNSHOWN, e, "this was")
         for it in (it for it in e["told"] if it["v"] not in refused):
             if it["state"] not in LEAVES.get(e["verb"], [it["state"]]):
                 self.fail(FINAL, e, f"the call succeeded, and left {it}")
@@ -254,9 +260,29 @@ class CommandJudge:
             if not self.is_fair(self.mailboxes[v].get(e["id"]), v, reason, e):
                 self.fail(DURABLE if reason == "no_such_command" else TRUE, e, f"van{v}: {reason}")
 
+    def is_only_a_result(self, command, e):
+        """A loss took it, and all that is known since is a result with no sender, which no sender is shown."""
+        since = {t for t, _ in command.known if t < e["t0"] and self.binds(t, e)}
+        return self.may_have_lost_its_letter(command, e) and since <= command.told_with_no_sender
+
+    def is_outdated(self, command, e):
+        """A later value of its setting has been sent. After a loss it ends as `abandoned`, since it may have been offered."""
+        issued = lambda it: it.contents[0]["issued_ms"]
+        return self.may_have_lost_its_letter(command, e) and any(
+            it.setting == command.setting != ""
+            and issued(it) > issued(command)
+            and it.was_called("send", e["t1"])
+            for it in self.mailboxes[command.v].values()
+        )
+
     def is_fair(self, command, v, reason, e):
         if reason == "no_such_command":
-            return not self.known(command, e) or self.may_be_forgotten(command, e)
+            return (
+                not self.known(command, e)
+                or self.may_be_forgotten(command, e)
+                or e["verb"] in ("status", "abandon")
+                and self.is_only_a_result(command, e)
+            )
         if reason == "mailbox_full":
             return len(self.others(v, e, e["t0"], but=command)) >= MAX_PENDING
         if reason == "vehicle_revoked":
@@ -267,7 +293,8 @@ class CommandJudge:
             was_finished = any(it["t1"] < e["t1"] for it in command.of["finished"])
             if was_finished and self.may_have_lost_its_letter(command, e):
                 return True
-            is_replaced = any(it["v"] == v and it["state"] == "replaced" for it in e["told"])
+            states = {it["state"] for it in e["told"] if it["v"] == v}
+            is_replaced = "replaced" in states or "abandoned" in states and self.is_outdated(command, e)
             was_barred = any(command.was_called(verb, e["t1"]) for verb in ("cancel", "abandon"))
             return (
                 is_replaced or was_barred and not self.known(command, e) or self.may_be_forgotten(command, e)

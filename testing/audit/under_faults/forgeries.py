@@ -3,6 +3,7 @@
 import json
 import re
 import sys
+from pathlib import Path
 
 import command_forgeries
 import rules
@@ -10,6 +11,7 @@ from command_judge import CommandJudge
 from judge import NEVER, Judge, load
 
 BULKY = {"ack", "query", "list", "export", "table", "feed_file", "topic", "summary", "refused", "pushed"}
+BULKY |= {"junk", "dated", "copies"}
 
 
 def forgeries(truth):
@@ -36,6 +38,7 @@ def forgeries(truth):
             e,
             [{**e, "rows": [[*e["rows"][0][:2], -1]] + e["rows"][1:]}],
         )
+    if e := last("query", lambda e: clean(e) and e["rows"][-1][0] > truth.expired(0, e["v"], NEVER)):
         yield (
             "only what was erased or has expired is gone",
             e,
@@ -132,6 +135,10 @@ def forgeries(truth):
     ):
         since_ever = re.sub(r'"from":\d+', '"from":0', e["text"])
         yield "acknowledged reports stay readable", e, [{**e, "text": since_ever}]
+    if e := last("erased", lambda e: e["below"] is not None and e["below"] < truth.least(0, e["v"], e["t0"])):
+        url = f"/v1/sessions/{truth.vans[e['v']]['session']}/erase?"
+        refusal = {"e": "refused", "status": 409, "url": url, "text": '{"error": "erased already"}'}
+        yield "no error but 503 without cause (409)", e, [e, {**e, **refusal}]
     if e := last("purged", lambda e: True):
         yield (
             "a purge destroys the bytes",
@@ -151,7 +158,7 @@ def examine(folder, doctor=True):
         print(f"\n*** {promise}: {len(evidence)} times", *evidence[:3], sep="\n    ")
     if truth.of["own_error"]:
         print(truth.of["own_error"][0]["text"], "the recorder itself failed", sep="\n")
-    caught = []
+    caught, tried = [], []
     for promise, real, forged in forgeries(truth) if doctor else []:
         doctored = sorted(
             [e for e in events if e is not real and e["t1"] < truth.disaster] + forged, key=lambda e: e["t1"]
@@ -163,12 +170,18 @@ def examine(folder, doctor=True):
         caught.append(
             any(f"{real['t1'] - judged.began:.2f} s" in line for line in judged.judge().broken[promise])
         )
+        tried += [promise] * caught[-1]
         if not caught[-1]:
             print(f"the judge missed a forgery against: {promise}")
     for promise, is_caught in [*command_forgeries.trials(commands), *rules.trials(truth)] if doctor else []:
         caught.append(is_caught)
+        tried += [promise] * is_caught
         if not is_caught:
             print(f"the judge missed a forgery against: {promise}")
+    broken = {promise: evidence[0] for promise, evidence in truth.broken.items() if evidence}
+    findings = {"broken": broken, "tried": sorted(set(tried)), "counts": truth.counts}
+    findings["is_sound"] = all(caught) and not truth.of["own_error"]
+    Path(folder, "findings.json").write_text(json.dumps(findings))
     if not truth.broken and (truth.of["own_error"] or not all(caught)):
         print("inconclusive")
         sys.exit(2)

@@ -168,6 +168,8 @@ class Judge:
             self.base.setdefault(v, min(listed[v], self.sent[v].at(self.disaster)))
             if self.copied < NEVER:
                 self.survives[v] = max(self.survives[v], self.acked[0, v].at(self.copied))
+            for claim in self.of["in_the_store"]:
+                self.survives[v] = max(self.survives[v], self.acked[0, v].at(claim["until"]))
             floor = self.survives[v]
             if not floor <= self.base[v] <= self.sent[v].at(self.disaster):
                 self.fail(
@@ -342,6 +344,7 @@ class Judge:
             self.fail("no range of nonces is granted twice", e, "two processes have counted in it")
         if self.sealers.setdefault((h, granted), e.get("sealer")) != e.get("sealer"):
             self.fail("no range of nonces is granted twice", e, "two servers have sealed with it")
+        self.counts["refusals for a second or more"] += e.get("retry_s", 0) >= 1
         if e.get("longer"):
             self.fail("no reply is longer than its packet", e, "this one was")
         for seq in range(first, end):
@@ -711,9 +714,22 @@ class Judge:
         """Whether some answer gave a report of that vehicle's from the first history, dated between those times."""
         return any(key[:2] == (0, v) and after_ms < date < before_ms for key, date in self.dates.items())
 
+    def repeats_an_erasure(self, e, h):
+        """openapi.yaml gives a 409 to a call for all of a vehicle's reports, if it has not reported since they were erased."""
+        v = next((v for v, it in self.vans.items() if f"/{it['session']}/erase" in e["url"]), None)
+        *earlier, call = [it for it in self.of["erasing"] if it["v"] == v and it["t1"] < e["t1"]] or [None]
+        is_retry = lambda it: it["status"] in (0, 503) and call["t1"] < it["t0"] and it["t1"] < e["t0"]
+        return (
+            call
+            and (call["below"] or 0) >= self.least(h, v, e["t0"])
+            and (earlier or any(map(is_retry, self.of["refused"])))
+        )
+
     def on_refused(self, e, h):
         if not e["status"] or not (problem := problem_in(e)) or e["status"] == 403 and "only" in e:
             return  # See rules/errors.py and rules/limits.py.
+        if e["status"] == 409 and "erased already" in problem["error"] and self.repeats_an_erasure(e, h):
+            return
         refusal = json.dumps(problem.get("refusal"))
         if e["status"] == 410 and "Lost" in refusal:
             v, ask = e.get("v"), e.get("ask", {})
@@ -762,6 +778,12 @@ class Judge:
                     e,
                     f"{len(missed)} new reports are dated before it",
                 )
+
+    def on_counted(self, e, h):
+        self.counts.update(e["totals"])
+
+    def on_copies(self, e, h):
+        self.counts["times that three copies went at once"] += len(e["hosts"]) == 3
 
     def on_stuck(self, e, h):
         self.broken["everything recovers by itself"].append(f"history {h}: {e['text']}\n{e['status']}")

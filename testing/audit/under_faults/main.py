@@ -13,10 +13,13 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2] / "examples/python")]
 
+import counters
 import episodes
 import firmware
+import guests
 import light
 import upgrade
+import wan
 from forgeries import examine
 from group import BINARY, verdict
 from judge import Stuck
@@ -41,6 +44,7 @@ def main():
     # `booted` does nothing without `--restore disks`, which doubles the run. The storms of restores have that fault too.
     # `alike` is off since only unique payloads show which report was lost or moved. The storms have `--alike` too.
     # `copies` is off since it needs the previous release's source. See journal/promises-with-copies-and-quick-failover.md.
+    # `xdp` is off since that setting is, as are those of `settings`. See journal/the-check-of-0.4.0.md.
     # `light` is off since that setting is. See journal/promises-with-light-voters-and-a-relay.md.
     parser.add_argument(
         "--also",
@@ -58,7 +62,12 @@ def main():
             "alike",
             "copies",
             "light",
-            "savings",
+            "counts",
+            "settings",
+            "xdp",
+            "junk",
+            "access",
+            "tails",
             *KINDS,
         ],
         default=[],
@@ -110,6 +119,8 @@ def main():
             },
         )
     sp.run(["ip", "link", "set", "lo", "up"], check=True)
+    if "xdp" in options.also:
+        wan.lay_out()
     stage = Stage(options)
     if "alike" in options.also:
         os.environ[ALIKE] = "1"
@@ -130,9 +141,11 @@ def main():
     try:
         # Retention of seconds would overtake the readers of a busy machine.
         stage.has_retention = (
-            stage.dice.random() < 0.7 and options.patience == 1 and "clocks" not in options.also
+            stage.dice.random() < 0.7
+            and options.patience == 1
+            and not {"clocks", "access"} & set(options.also)
         )
-        light.count_savings(stage)
+        counters.watch(stage)
         if options.upgrade:
             upgrade.roll(stage)
         else:
@@ -167,9 +180,10 @@ def main():
     for client in stage.clients:
         client.kill()
     stage.stop_followers()
-    light.say_savings(stage)
+    counters.record(stage)
     stage.record("last_status", status=stage.g.status())
     stage.kill(*list(stage.g.servers))
+    guests.read_the_audit_logs(stage)
     for path in glob.glob(f"{stage.root}/*.log"):
         for line in re.findall(r".*panicked at.*\n.*", open(path, errors="replace").read()):
             # The log's engine panics at the errors that we make, and a server catches that. Its exit would be noted.
@@ -185,7 +199,7 @@ def main():
             shell=True,
             stdout=open(f"{options.keep}/files.txt", "w"),
         )
-    verdict(*examine(f"{stage.root}/record"))
+    verdict(*examine(options.keep or f"{stage.root}/record"))
 
 
 if __name__ == "__main__":

@@ -51,7 +51,8 @@ class Reader:
 
     def call(self, path, stream=False, body=None, facts=None, **parameters):
         state, t0 = self.world.get(), now()
-        key = state["dir"], self.dice.choice(state["hosts"])
+        is_drawn = state["crowded"] and self.dice.random() < 0.7
+        key = state["dir"], self.dice.choice(state["crowded" if is_drawn else "hosts"])
         url = f"/v1/{path}?" + urllib.parse.urlencode({k: v for k, v in parameters.items() if v is not None})
         try:
             if key not in self.connections:

@@ -8,6 +8,7 @@ import subprocess as sp
 import time
 from time import time as now
 
+import tails
 from faults import PASSING_FAULTS
 from readers import Reader, Refused
 from stage import FAR_SITES
@@ -37,6 +38,7 @@ def stop_all_in_the_midst(stage):
 
 def lose_and_restore(stage, how):
     g, dice, old, is_abrupt = stage.g, stage.dice, sorted(stage.members), stage.options.seed % 4 >= 2
+    is_abrupt &= "tails" not in stage.options.also
     if how != "archive":
         stage.storm(10) if is_abrupt else time.sleep(dice.uniform(2, 10))
         stage.servers_are_left_alone = True
@@ -57,6 +59,8 @@ def lose_and_restore(stage, how):
     else:
         stage.storm(stage.options.seconds / 5)
         stage.heal()
+        if "tails" in stage.options.also:
+            tails.await_a_claim(stage)
         time.sleep(10)  # for the backups to follow the last erasure and revocation
         stage.kill(*stage.members, reboot=True)
     stage.stop_followers()

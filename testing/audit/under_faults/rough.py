@@ -1,4 +1,4 @@
-"""More faults, for `--also links`, `aimed`, `disks`, `blackouts` and `clocks`, within the limit on lost disks."""
+"""More faults, for `--also links`, `aimed`, `disks`, `blackouts`, `clocks`, `starved` and `overload`, within the limit on lost disks."""
 
 import contextlib
 import glob
@@ -8,9 +8,11 @@ import os
 import shutil
 import signal
 import subprocess as sp
+import threading
 import time
 
 import faults  # noqa: F401, for its part of the shim
+import late_loop
 import rig
 
 KINDS = {
@@ -20,6 +22,7 @@ KINDS = {
     "blackouts": ["black_out"],
     "clocks": ["step_every_clock", "fault"],
     "starved": ["starve"],
+    "overload": ["overload"],
 }
 rig.SHIM += r"""
 #include <errno.h>
@@ -67,7 +70,7 @@ for before, after in (
 class Rough:
     """Another part of a `Stage` that does harm."""
 
-    tables = itertools.count()
+    tables, overloading = itertools.count(), threading.Lock()
 
     def any_fault(self, dice):
         kinds = [kind for name in self.options.also for kind in KINDS.get(name, [])]
@@ -133,6 +136,22 @@ class Rough:
                     for server in victims:
                         self.g.servers[server].send_signal(which)
                     time.sleep(gap * spell)
+
+    def overload(self, dice):
+        """One server or two are late with all their input, and most vehicles and readers turn to them. One may then fail."""
+        length = dice.choice([6, 12, 18])
+        if not self.overloading.acquire(blocking=False):
+            return self.fault(dice)
+        with self.taking("overload", dice, dice.choice([1, 1, 2]), detail=f"for {length} s") as victims:
+            self.world.set(crowded=list(map(self.host, victims)))
+            self.g.dial("late", late_loop.LATE_MS, *victims)
+            time.sleep(length)
+            if victims and dice.random() < 0.3:
+                self.kill(victims[0], reboot=dice.random() < 0.5)
+                self.g.start(victims[0])
+            self.g.dial("late", "", *victims)
+            self.world.set(crowded=[])
+        self.overloading.release()
 
     def shards(self):
         return json.loads(self.g.run("status", "--json", timeout=2).stdout or "{}").get("shards", [])

@@ -18,7 +18,9 @@ from time import time as now
 
 from pyarrow import parquet
 
+import guests
 import judge
+import settings
 from faults import Faults
 from limited import issue_a_limited_reader
 from mailboxes import Mailboxes
@@ -75,6 +77,9 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         self.copies, self.moves, self.told_to_leave = {}, 0, set()
         self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
+        self.is_finalised = not options.upgrade
+        g.before_a_start = partial(settings.before_a_start, self, random.Random(f"{options.seed} settings"))
+        self.world.set(crowded=[], has_junk="junk" in options.also)
         self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
         self.world.set(
             binary=g.binary, has_every_feature=False, has_sender=False, fetching=False, polling=False
@@ -221,7 +226,7 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         print(f"{now() - self.world.value['began']:6.1f} {text}", flush=True)
 
     def host(self, server):
-        return re.search(r'vehicles = "([\d.]+):', open(self.g.config(server)).read())[1]
+        return re.search(r'peers = "([\d.]+):', open(self.g.config(server)).read())[1]
 
     def join(self, *servers):
         for server in servers:
@@ -630,6 +635,7 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
             (renew_budget, 2),
             (self.revoke_a_sender, 20),
             (self.look_at_status, 1),
+            *guests.jobs(self),
         ]
         working = [spawn(self.record, repeat, work, rest, n + 2) for n, (work, rest) in enumerate(jobs)] + [
             spawn(self.record, retain) for _ in range(retention)

@@ -10,7 +10,7 @@ class WatchedRig(Rig):
     """It knows since when each server that it has killed has been dead."""
 
     def __init__(self, *args, **options):
-        self.killed_at = {}
+        self.killed_at, self.before_a_start = {}, None
         super().__init__(*args, **options)
 
     def kill(self, *servers):
@@ -20,6 +20,7 @@ class WatchedRig(Rig):
     def start(self, *servers):
         for server in servers:
             self.killed_at.pop(server, None)
+            self.before_a_start(server)
         super().start(*servers)
 
     def dead(self):

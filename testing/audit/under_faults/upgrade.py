@@ -85,6 +85,7 @@ def finalise(stage):
     with stage.enrolling:
         stage.insist("upgrade", "--finalise", "--unprotected")
     if stage.g.binary == BINARY:
+        stage.is_finalised = True
         light.turn_on(stage)
     lose_leaders(stage)
 

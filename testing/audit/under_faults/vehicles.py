@@ -12,10 +12,12 @@ import zlib
 from collections import deque
 from time import time as now
 
+import wan
 import wire
 from handshake import Credentials
 from inbox import WAITING
 from inboxes import RecordedInbox
+from junk import Junk
 from vehicle import Vehicle
 from world import Record, World, payload
 
@@ -24,6 +26,7 @@ ADDRESSES = PORTS = 4
 
 
 def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
+    wan.go_outside()
     world, record, dice, selector, vans = (
         World(root),
         Record(f"{root}/record", name),
@@ -31,6 +34,8 @@ def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
         selectors.DefaultSelector(),
         [],
     )
+
+    junk = Junk(record, seed) if world.get()["has_junk"] and name == "fleet" else None
 
     class Stubborn(Vehicle):
         """It may ignore news of a rekey until it is refused, and it goes on trying when it is revoked."""
@@ -68,6 +73,7 @@ def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
             self.recent, self.replayed, self.captured, self.epochs = deque(maxlen=70), deque(maxlen=8), [], {}
             self.sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(PORTS if copies else 1)]
             for udp in self.sockets:
+                udp.bind((wan.source(self.v) if wan.is_laid_out() else "", 0))
                 udp.setblocking(False)
                 selector.register(udp, selectors.EVENT_READ, self)
 
@@ -89,7 +95,7 @@ def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
                 except OSError:
                     pass
 
-        def step(self, about, hosts, loaded):
+        def step(self, about, hosts, crowded, loaded):
             date, at, logic = now(), time.monotonic(), self.logic
             if about["key"] != self.key:  # the old tracker goes on trying for a while
                 self.swap_at = self.swap_at or at + 3
@@ -107,13 +113,19 @@ def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
             if datagram := logic.poll(at):
                 if self.host not in hosts or self.v % 7 == 0 or unanswered and dice.random() < 0.6:
                     self.host = dice.choice(hosts)
+                if crowded and self.v % 10:
+                    self.host = crowded[self.v % len(crowded)]
                 if is_packet := wire.kind_of(datagram) == wire.Kind.PACKET:
                     self.note_packet(at)
+                if junk and is_packet and dice.random() < 0.2:
+                    junk.send(datagram, self.host)
                 early = self.copy(at, hosts) if copies and is_packet and dice.random() < 0.3 else []
                 self.send(datagram, dice.sample(hosts, len(hosts)) if dice.random() < 0.04 else [self.host])
                 for udp, copy, host in early:
                     with contextlib.suppress(OSError):
                         udp.sendto(copy, (host, 27100))
+            if crowded and self.recent and dice.random() < 0.04:  # So that refusals have no lull.
+                self.send(self.recent[-1][1].datagram, crowded)
             if self.captured and dice.random() < 0.002:
                 self.replayed.append(dice.choice(self.captured[-dice.choice([3, 10**6]) :]))
                 self.send(self.replayed[-1][1].datagram, hosts)
@@ -156,6 +168,7 @@ def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
                             outcome=ack.outcome.name,
                             saved=[ack.saved_now.start, ack.saved_now.stop],
                             longer=len(datagram) > len(packet.datagram),
+                            retry_s=ack.retry_s or 0,
                             hint=any(extra.type == WAITING for extra in ack.extras),
                         )
                         break
@@ -198,7 +211,7 @@ def fleet(root, seed, name="fleet", drives=lambda van: True, copies=False):
                 van.host = dice.choice(site)
         for van in vans:
             van.inbox.step(state)
-            van.step(state["vans"][van.v], state["hosts"], state["loaded"])
+            van.step(state["vans"][van.v], state["hosts"], state["crowded"], state["loaded"])
         for key, _ in selector.select(0.01):
             try:
                 while True:

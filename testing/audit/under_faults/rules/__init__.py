@@ -4,9 +4,22 @@ Each module has `broken(truth, events)`, which gives a promise, the event that b
 a promise, a real event, and changes to that event which must break the promise. No rule limits how long anything may take.
 """
 
-from . import alarms, counts, errors, health, limits, logs, lost_spans, made, nonce_ranges, spans
+from . import (
+    alarms,
+    counts,
+    errors,
+    guests,
+    health,
+    junk,
+    limits,
+    logs,
+    lost_spans,
+    made,
+    nonce_ranges,
+    spans,
+)
 
-MODULES = alarms, counts, errors, health, limits, logs, lost_spans, made, nonce_ranges, spans
+MODULES = alarms, counts, errors, guests, health, junk, limits, logs, lost_spans, made, nonce_ranges, spans
 
 
 def judge(truth):

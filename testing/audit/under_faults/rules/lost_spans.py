@@ -5,6 +5,7 @@ import json
 from judge import DATE_SLACK_S, NEVER, problem_in
 
 NEEDED = "a restore refuses only what it may have lost"
+SINCE_THE_SPLIT = "a split shard's lost span begins no earlier than the shard"  # See bug 3722.
 
 
 def gap_in(truth, e):
@@ -40,6 +41,11 @@ def has_recovered_since(truth):
     return any(truth.restarted < it["t1"] for it in truth.of["unsafe_recovery"])
 
 
+def has_split(truth, v):
+    shards = [it for e in truth.of["last_status"] for it in e["status"].get("shards", [])]
+    return any(it["parent"] == int(truth.vans[v]["session"][:4], 16) for it in shards)
+
+
 def broken(truth, events):
     for e in events:
         if not (gap := gap_in(truth, e)):
@@ -52,7 +58,12 @@ def broken(truth, events):
         if gap["from"] > begun_ms(truth):
             yield NEEDED, e, "the loss begins after the new group had begun"
         if "v" in e and gap["from"] < copied_ms(truth, e["v"]) and not may_be_a_blackouts(truth, e, gap):
-            yield NEEDED, e, "the loss begins before a report that the copies had"
+            is_a_childs = gap["from"] == 0 and has_split(truth, e["v"])
+            yield (
+                SINCE_THE_SPLIT if is_a_childs else NEEDED,
+                e,
+                "the loss begins before a report that the copies had",
+            )
         ends = max(ask.get("since_ms", e.get("since")) or 0, gap["until"])
         if ("v" not in e or saved_since(truth, e) > 0) and ends > begun_ms(truth):
             yield NEEDED, e, "the loss runs on after the new group had begun"
