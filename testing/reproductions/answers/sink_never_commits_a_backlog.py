@@ -6,8 +6,8 @@ import re
 import threading
 import time
 
+from broker_relay import END_TRANSACTION, INIT_PRODUCER, PRODUCE, Relay
 from group import need, noise, verdict
-from kafka_relay import END_TRANSACTION, INIT_PRODUCER, PRODUCE, Relay
 from readers_rig import Kafka
 from stores_rig import Fleet, until
 
