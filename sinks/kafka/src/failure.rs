@@ -73,6 +73,7 @@ fn advice(error: &KafkaError) -> Option<&'static str> {
         ),
         Code::TopicAuthorizationFailed
         | Code::ClusterAuthorizationFailed
+        | Code::GroupAuthorizationFailed
         | Code::TransactionalIdAuthorizationFailed => {
             Some("docs/kafka.md lists the rights that the sink needs")
         }
@@ -88,6 +89,12 @@ fn setting_to_mend(code: Code) -> Option<&'static str> {
         Code::UnsupportedCompressionType => "set another compression.type in --properties",
         Code::MessageSizeTooLarge | Code::MessageBatchTooLarge => {
             "raise the topic's max.message.bytes, or lower batch.size in --properties"
+        }
+        Code::InvalidRecord => {
+            "turn off the topic's validation of records, such as against a schema"
+        }
+        Code::UnsupportedForMessageFormat => {
+            "transactions need the topic's message.format.version to be 0.11 or later"
         }
         Code::InvalidTopic => "check --topic and --cursor-topic",
         Code::InvalidConfig | Code::PolicyViolation => {

@@ -21,7 +21,7 @@ def create_topic(name, replicas):
     kafka.rd_kafka_mock_topic_create(cluster, name.encode(), 12, replicas)
 
 
-def helper(lines="", cursors="reports-cursors"):
+def helper(lines="", cursors="reports-cursors", brokers=brokers, properties=os.devnull):
     flags = ["--topic=reports", f"--cursor-topic={cursors}", "--lane=0", "--lanes=12"]
-    command = [HELPER, f"--brokers={brokers}", *flags]
+    command = [HELPER, f"--brokers={brokers}", f"--properties={properties}", *flags]
     return sp.run(command, input=lines, capture_output=True, text=True, timeout=90)
