@@ -21,8 +21,9 @@ CREATE TABLE IF NOT EXISTS reports (
     session TEXT, seq INTEGER, name TEXT, received_ms INTEGER, made_ms INTEGER, payload BLOB,
     PRIMARY KEY (session, seq)
 );
-CREATE TABLE IF NOT EXISTS cursors (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS roots (place INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS cursors (cursor TEXT PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS roots (first_cursor TEXT PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS start (only_row INTEGER PRIMARY KEY, since_ms INTEGER NOT NULL);
 """
 FLAGS = ("perhaps_incomplete", "follows_loss_ms", "unconfirmed_after_ms")
 LOOK_FOR_SITES_EVERY_S = 10
@@ -75,10 +76,12 @@ class Group:
 
 
 def add_new_roots(group: Group, database: sqlite3.Connection) -> None:
+    # With no date, a cursor means "the oldest that is kept by then", and hides any that expire meanwhile.
+    [(since_ms,)] = database.execute("SELECT since_ms FROM start")
     with database:
-        for place, cursor in enumerate(group.get("feed")["cursors"]):
-            if database.execute("INSERT OR IGNORE INTO roots VALUES (?)", [place]).rowcount:
-                database.execute("INSERT INTO cursors (cursor) VALUES (?)", [cursor])
+        for cursor in group.get(f"feed?since_ms={since_ms}")["cursors"]:
+            if database.execute("INSERT OR IGNORE INTO roots VALUES (?)", [cursor]).rowcount:
+                database.execute("INSERT INTO cursors VALUES (?)", [cursor])
 
 
 def save(database: sqlite3.Connection, report: Any) -> None:
@@ -88,37 +91,46 @@ def save(database: sqlite3.Connection, report: Any) -> None:
     )
 
 
-def copy_a_page(group: Group, database: sqlite3.Connection, row: int, cursor: str) -> bool:
+def copy_a_page(group: Group, database: sqlite3.Connection, cursor: str) -> bool:
     """Returns whether that shard had nothing more."""
     page = group.get(f"feed/{cursor}")
     for flag in FLAGS:
         if page.get(flag):
             print(f"warning: a page has {flag}={page[flag]}; see docs/data.md", file=sys.stderr)
     with database:
+        if not database.execute("DELETE FROM cursors WHERE cursor = ?", [cursor]).rowcount:
+            return False  # Another consumer has saved this page meanwhile.
         for report in page["reports"]:
             save(database, report)
         # A shard that has split gives its two children in its own place.
-        database.execute("DELETE FROM cursors WHERE id = ?", [row])
         for onward in page.get("children") or [page["next"]]:
-            database.execute("INSERT INTO cursors (cursor) VALUES (?)", [onward])
+            database.execute("INSERT INTO cursors VALUES (?)", [onward])
     return page["end_ms"] is not None and page["read_until_ms"] >= page["end_ms"]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("database", type=Path, help="made if need be. Run one consumer for each")
+    parser.add_argument("database", type=Path, help="made if need be")
     parser.add_argument("--api", required=True, metavar="HOST:PORT,...", help="servers in several sites")
     parser.add_argument("--credentials", type=Path, required=True, help="a reader's folder")
     parser.add_argument("--follow", action="store_true", help="go on after catching up")
+    parser.add_argument(
+        "--since-ms",
+        type=int,
+        default=1,
+        help="where a new database begins, in ms since 1970. It is needed once any report has expired",
+    )
     options = parser.parse_args()
     group, database = Group(options.api.split(","), options.credentials), sqlite3.connect(options.database)
     database.executescript(TABLES)
+    with database:
+        database.execute("INSERT OR IGNORE INTO start VALUES (0, ?)", [options.since_ms])
     look_at = 0.0
     while True:
         if time.monotonic() >= look_at:
             add_new_roots(group, database)
             look_at = time.monotonic() + LOOK_FOR_SITES_EVERY_S
-        cursors = database.execute("SELECT id, cursor FROM cursors").fetchall()
+        cursors = database.execute("SELECT cursor FROM cursors").fetchall()
         have_caught_up = [copy_a_page(group, database, *it) for it in cursors]
         if all(have_caught_up):
             if not options.follow:

@@ -223,7 +223,8 @@ paths:
       summary: A starting cursor for each root shard
       description: |
         Follow each one by itself, in parallel if you like. They lead to every shard that a split has made. A site that
-        is added later has roots of its own, so ask again now and then, and follow any cursor whose place in the list is new.
+        is added later has roots of its own, so ask again now and then with the same `since_ms`, and follow any cursor
+        that you have not been given before. Do not go by its place in the list, which has only the roots that your credentials reach.
         A server that may have missed such a site answers 503, so the list is never short.
       parameters:
         - name: since_ms
