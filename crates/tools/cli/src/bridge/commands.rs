@@ -27,8 +27,9 @@ use wire::{Envelope, SessionId};
 
 use super::{
     Message, Published, Rejects, TrustedRoot,
+    deliveries::{Deliveries, News},
     journal::Kept,
-    mqtt::{self, MAX_WAITING, News, Topic},
+    mqtt::{self, Topic},
     published::Entry,
     saver::session_of,
 };
@@ -49,8 +50,8 @@ pub struct Relay {
 }
 
 /// What it knows while it runs.
-#[derive(Default)]
 struct Work {
+    news: Deliveries,
     client: Weak<Client>,
     /// The mailboxes to ask.
     due: BTreeSet<SessionId>,
@@ -63,13 +64,12 @@ struct Work {
 impl Relay {
     /// Its threads run until the process ends. One that fails sets `stop`, once its error is in the channel.
     pub fn start(self, options: MqttOptions, stop: &Arc<AtomicBool>) -> Receiver<anyhow::Error> {
-        let ((failures, failed), (sender, news)) =
-            (mpsc::channel(), mpsc::sync_channel(MAX_WAITING));
+        let ((failures, failed), (sender, news)) = (mpsc::channel(), Deliveries::new());
         let (mut group, filter) = (self.group.clone(), self.results.filter.clone());
         let changed = Arc::new(Mutex::new(BTreeSet::new()));
         let to_note = Arc::clone(&changed);
         spawn(stop, &failures, move |stop| {
-            // The listener must never wait, since publishing needs it. A broker's limit of ids keeps QoS 1 well within this.
+            // A flood at QoS 0 must not keep the listener waiting, since publishing needs it.
             let tell = |news| match news {
                 News::Message(ref it) if it.qos == QoS::AtMostOnce => {
                     sender.try_send(news).or(Ok(()))
@@ -84,24 +84,32 @@ impl Relay {
                 changed.extend(page.iter().map(|it| it.session));
             })
         });
-        spawn(stop, &failures, move |stop| self.run(&news, &changed, stop));
+        spawn(stop, &failures, move |stop| self.run(news, &changed, stop));
         failed
     }
 
     fn run(
         mut self,
-        news: &Receiver<News>,
+        news: Deliveries,
         changed: &Mutex<BTreeSet<SessionId>>,
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
-        let (mut work, mut next, mut checked_at) = (Work::default(), None, Instant::now());
+        let (client, due, shown, sessions) = Default::default();
+        let mut work = Work {
+            news,
+            client,
+            due,
+            shown,
+            sessions,
+        };
+        let mut checked_at = Instant::now();
         // Results may have queued up at the broker, and each look-up would ask every site.
         let named = |it| Some((self.published.name_of(it)?.parse().ok()?, it));
         (work.sessions).extend(self.published.sessions().filter_map(named));
         while !stop.load(Relaxed) {
             let can_go_on = !work.due.is_empty() && work.client.strong_count() > 0;
             let wait = LOOK_FOR_CHANGES_EVERY * u32::from(!can_go_on);
-            match next.take().or_else(|| news.recv_timeout(wait).ok()) {
+            match work.news.next(wait).ok() {
                 // The broker may have lost what it was given, or have gone back to an earlier save.
                 Some(News::Connected(_, client)) => {
                     work.client = client;
@@ -109,12 +117,9 @@ impl Relay {
                     work.due.extend(self.published.sessions());
                 }
                 Some(News::Message(first)) => {
-                    let batch;
-                    (batch, next) = mqtt::batch_from(first, news);
+                    let batch = work.news.batch_from(first);
                     self.save_results(&batch, &mut work)?;
-                    if let Some(client) = work.client.upgrade() {
-                        batch.iter().for_each(|it| _ = client.ack(it));
-                    }
+                    work.news.acknowledge(&work.client, &batch);
                 }
                 None => {}
             }
@@ -297,12 +302,15 @@ impl Relay {
         work: &mut Work,
     ) -> anyhow::Result<()> {
         let id = next.as_ref().map(|it| it.id);
-        if let (Some(client), Some(name)) = (work.client.upgrade(), self.published.name_of(session))
+        if let Some(name) = self.published.name_of(session)
+            && work.client.strong_count() > 0
             && work.shown.insert(session, id) != Some(id)
         {
             let payload = next.as_ref().map(serde_json::to_vec).transpose()?;
             let (topic, payload) = (self.commands.of(name), payload.unwrap_or_default());
-            client.publish(topic, QoS::AtLeastOnce, true, payload).ok();
+            work.news.send(&work.client, |it| {
+                Ok(it.try_publish(&topic, QoS::AtLeastOnce, true, &payload[..])?)
+            });
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 pub mod commands;
 mod connections;
+mod deliveries;
 mod journal;
 mod made_at;
 pub mod mqtt;

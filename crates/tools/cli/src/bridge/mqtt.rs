@@ -9,7 +9,7 @@ use std::{
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, Receiver, RecvTimeoutError},
+        mpsc::RecvTimeoutError,
     },
     thread,
     time::Duration,
@@ -26,13 +26,15 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{
     MadeAt, Message, Saver,
     connections::Connections,
+    deliveries::{Deliveries, News},
     journal::{Kept, Record},
     redeliveries::{Delivery, Verdict},
 };
 use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
-/// More than a broker can leave unacknowledged, so only a flood at QoS 0 ever waits for room.
-pub(super) const MAX_WAITING: usize = 1 << 17;
+/// The journal recognises only the last 32,768 messages, so fewer must be saved and not yet acknowledged. This many
+/// acknowledgements may wait to be sent, and about as many more messages are saved once their connection has gone.
+const MAX_UNACKNOWLEDGED: usize = 8192;
 /// The longest that MQTT allows. A message that is over our limit would end each connection, and come again on the next.
 const MAX_PACKET_BYTES: usize = (1 << 28) - 1;
 const RECONNECT_AFTER: Duration = Duration::from_millis(500);
@@ -121,13 +123,6 @@ impl Topic {
     }
 }
 
-pub(super) enum News {
-    /// Its client lasts as long as it does.
-    Connected(Record, Weak<Client>),
-    /// By the last of those connections.
-    Message(Publish),
-}
-
 /// Ends when it is told to stop, or at a failure that only an operator can mend.
 pub fn run(
     options: MqttOptions,
@@ -137,16 +132,22 @@ pub fn run(
 ) -> anyhow::Result<()> {
     let read = |it: &Kept| topic.message(it, made_at);
     saver.finish_earlier_batch(read)?;
-    let (sender, deliveries) = mpsc::sync_channel(MAX_WAITING);
+    let (sender, mut deliveries) = Deliveries::new();
     let (filter, connections) = (topic.filter.clone(), saver.journal.connections());
     let is_stopping = Arc::clone(stop);
     let tell = move |news| sender.send(news).ok().context("the bridge has stopped");
     let listener =
         thread::spawn(move || listen(options, &filter, Some(connections), tell, &is_stopping));
-    let (mut client, mut next) = (Weak::new(), None);
-    let receive = |next: Option<News>, wait| next.map_or_else(|| deliveries.recv_timeout(wait), Ok);
+    // `orphans` counts the messages that were saved after their connection had gone.
+    let (mut client, mut orphans, mut is_passing_over) = (Weak::new(), 0, false);
     while !stop.load(Relaxed) {
-        match receive(next.take(), LOOK_FOR_SIGNALS_EVERY) {
+        if orphans > MAX_UNACKNOWLEDGED {
+            let Some(will_come_again) = deliveries.will_come_again(LOOK_FOR_SIGNALS_EVERY) else {
+                continue;
+            };
+            (orphans, is_passing_over) = (0, will_come_again);
+        }
+        match deliveries.next(LOOK_FOR_SIGNALS_EVERY) {
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => {
                 listener.join().expect("the listener does not panic")?;
@@ -154,28 +155,31 @@ pub fn run(
             }
             Ok(News::Connected(record, its_client)) => {
                 saver.journal.note(record)?;
-                client = its_client;
+                (client, orphans, is_passing_over) = (its_client, 0, false);
             }
             Ok(News::Message(first)) => {
-                let batch;
-                (batch, next) = batch_from(first, &deliveries);
+                let mut batch = deliveries.batch_from(first);
+                for it in batch.extract_if(.., |it| is_passing_over && it.qos != QoS::AtMostOnce) {
+                    saver.journal.recognise(delivery_of(&it));
+                }
                 pass_on(&batch, read, &mut saver)?;
-                // If its connection has gone, the broker sends the messages again.
-                if let Some(client) = client.upgrade() {
+                if client.strong_count() > 0 {
                     saver.journal.note(Record::Acknowledging)?;
-                    batch.iter().for_each(|it| _ = client.ack(it));
+                    deliveries.acknowledge(&client, &batch);
+                } else {
+                    orphans += batch.iter().filter(|it| it.qos != QoS::AtMostOnce).count();
                 }
             }
         }
     }
     // The listener ends once the broker has read this, and so the acknowledgements before it.
-    let disconnect = |client: Weak<Client>| drop(client.upgrade().map(|it| it.disconnect()));
-    disconnect(client);
-    while let Ok(news) = receive(next.take(), STOP_TIMEOUT) {
+    let disconnect = |client: &Client| Ok(client.try_disconnect()?);
+    deliveries.send(&client, disconnect);
+    while let Ok(news) = deliveries.next(STOP_TIMEOUT) {
         match news {
             News::Connected(record, client) => {
                 saver.journal.note(record)?;
-                disconnect(client);
+                deliveries.send(&client, disconnect);
             }
             News::Message(it) => saver.journal.recognise(delivery_of(&it)),
         }
@@ -189,24 +193,6 @@ fn delivery_of(publish: &Publish) -> Delivery {
         hash: xxh3_64_with_seed(&publish.payload, xxh3_64(publish.topic.as_bytes())),
         is_dup: publish.dup,
     }
-}
-
-/// The messages that wait on one connection, and the news that ended them.
-pub(super) fn batch_from(
-    first: Publish,
-    deliveries: &Receiver<News>,
-) -> (Vec<Publish>, Option<News>) {
-    let (mut bytes, mut batch) = (first.payload.len(), vec![first]);
-    while batch.len() < Saver::MAX_MESSAGES && bytes < Saver::MAX_BYTES {
-        match deliveries.try_recv() {
-            Ok(News::Message(it)) => {
-                bytes += it.payload.len();
-                batch.push(it);
-            }
-            other => return (batch, other.ok()),
-        }
-    }
-    (batch, None)
 }
 
 /// Once this returns, the whole batch may be acknowledged.
@@ -252,7 +238,7 @@ pub(super) fn listen(
     let (mut has_subscribed, mut is_connected, mut has_said_goodbye) = (false, false, false);
     while !stop.load(Relaxed) {
         let number = connections.as_mut().map_or(Ok(0), Connections::take)?;
-        let (client, mut connection) = Client::new(options.clone(), MAX_WAITING);
+        let (client, mut connection) = Client::new(options.clone(), MAX_UNACKNOWLEDGED);
         client.subscribe(filter, QoS::AtLeastOnce)?;
         let client = Arc::new(client);
         for event in connection.iter() {
