@@ -3,7 +3,6 @@ acknowledgements. Each must be saved once. With `restart`, the broker is also st
 
 import collections
 import json
-import socket
 import sys
 import time
 
@@ -22,7 +21,8 @@ def publish(numbers: range) -> None:
     topics = ((f"fleet/v{it % VANS}/reports".encode(), str(it).encode()) for it in numbers)
     bodies = [len(topic).to_bytes(2, "big") + topic + b"\0\1" + text for topic, text in topics]
     broker.link.sendall(b"".join(bytes([0x32, len(it)]) + it for it in bodies))
-    need(len(broker.link.recv(4 * len(bodies), socket.MSG_WAITALL)) == 4 * len(bodies), "the broker's acks")
+    with broker.link.makefile("rb") as acks:
+        need(len(acks.read(4 * len(bodies))) == 4 * len(bodies), "the broker's acks")
 
 
 def last_of_a_van() -> int:
