@@ -129,6 +129,8 @@ fn settings(arguments: &Arguments) -> anyhow::Result<ClientConfig> {
     if let Some(file) = &arguments.properties {
         let unreadable = || Permanent(format!("cannot read {}", file.display()));
         let text = fs::read_to_string(file).with_context(unreadable)?;
+        // Some editors begin a file with a byte order mark.
+        let text = text.trim_start_matches('\u{feff}');
         for (index, line) in text.lines().map(str::trim).enumerate() {
             if line.is_empty() || line.starts_with('#') {
                 continue;

@@ -1,5 +1,5 @@
 """The brokers refuse the sink's password, its right to a group, or its records. Its helper must exit 1 and say what to mend,
-and not ask for another try."""
+and not ask for another try. The password's file is as Windows saves it."""
 
 import contextlib
 import ctypes
@@ -48,7 +48,7 @@ def fail_next(request: int, *codes: int) -> None:
 
 listener = socket.create_server(("127.0.0.1", 0))
 threading.Thread(target=refuse_every_password, args=[listener], daemon=True).start()
-with tempfile.NamedTemporaryFile("w") as properties:
+with tempfile.NamedTemporaryFile("w", encoding="utf-8-sig", newline="\r\n") as properties:
     lines = ["security.protocol=sasl_plaintext", "sasl.mechanism=PLAIN", "sasl.username=sink"]
     print(*lines, f"sasl.password={PASSWORD}", sep="\n", file=properties, flush=True)
     expect("sasl.*", properties=properties.name, brokers=f"127.0.0.1:{listener.getsockname()[1]}")
