@@ -296,3 +296,26 @@ fn one_that_gets_far_less_than_half_of_its_core_leaves_all_the_same() {
         "{in_routes:?}"
     );
 }
+
+/// Bug 3680. Every loop shares its cores, so none ever runs for long enough to say that it has no room.
+#[test]
+fn servers_that_run_out_of_cores_do_not_pile_their_leads_on_the_last_to_do_so() {
+    let mut world = five_servers();
+    let servers = world.servers();
+    let leads = |world: &World| Vec::from_iter(servers.iter().map(|it| world.logs_led_by(*it)));
+    let before = leads(&world);
+    for (nth, &id) in servers.iter().enumerate() {
+        let capacity = Capacity {
+            packets_per_s: if nth == 0 { 1200 } else { 800 },
+            disk_bytes_per_s: 50 << 20,
+        };
+        world.withhold_core(id, 0.4);
+        world.inflict(Fault::Limit(id, Some(capacity)));
+    }
+
+    for second in 1..=10 {
+        world.run_for(seconds(1));
+        assert_eq!(leads(&world), before, "after {second} s");
+    }
+    assert!(world.count(|it| it.dropped.get(&Dropped::Busy).copied().unwrap_or(0)) > 0);
+}

@@ -58,6 +58,8 @@ pub(crate) struct CpuPressure {
     /// When the present window began, and for how long the loop had then run and waited.
     began: Option<[Duration; 3]>,
     smoothed: Shares,
+    /// Likewise, the share that it has run.
+    running: f32,
     /// Of the time that it has lately been awake, the share that it waited.
     withheld: f32,
     is_short: bool,
@@ -70,6 +72,7 @@ impl Default for CpuPressure {
         Self {
             began: None,
             smoothed: Shares::default(),
+            running: 0.0,
             withheld: 0.0,
             is_short: false,
             input: QueueDelay::new(Priority::SmallAnswers.target(), BURST),
@@ -93,6 +96,7 @@ impl CpuPressure {
             waiting: waited.div_duration_f32(passed).min(1.0),
         };
         self.smoothed.follow(shares, WEIGHT);
+        self.running += (used.div_duration_f32(passed).min(1.0) - self.running) * WEIGHT;
         // A long freeze counts for more here, since vehicles are better off without a server that keeps having them.
         let weight = (WITHHELD_WEIGHT * passed.div_duration_f32(WINDOW)).min(0.5);
         self.withheld += (shares.waiting - self.withheld * shares.awake) * weight;
@@ -129,6 +133,11 @@ impl CpuPressure {
     /// Whether it would become short now, if it were not already.
     pub fn is_still_short(&self) -> bool {
         self.smoothed.pass(SHORT_ABOVE)
+    }
+
+    /// Whether the loop is short by its own work alone, and would be with a core to itself.
+    pub fn fills_its_core(&self) -> bool {
+        self.running > SHORT_ABOVE.awake
     }
 
     pub fn is_short(&self) -> bool {

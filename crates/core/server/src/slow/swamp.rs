@@ -1,6 +1,6 @@
 //! Whether a server has more to do than its loop can, so that an idle one should lead in its place.
 //!
-//! Routes decide what it receives, but not what it leads, and leading is about half of its work for a report.
+//! Routes decide what it receives, but not what it leads, and leading is about half of the loop's work for a report.
 
 use std::time::Duration;
 

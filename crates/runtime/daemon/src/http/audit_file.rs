@@ -23,6 +23,8 @@ use tracing::warn;
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// A crash loses the lines of reads for this long.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
+/// With nothing to write it sleeps this long, unless a line comes. Wake-ups are most of what an idle server costs.
+const IDLE_SLEEP: Duration = Duration::from_secs(10);
 /// With [`FILES_KEPT`], it bounds what callers can take of a disk that may also hold reports.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const FILES_KEPT: usize = 8;
@@ -48,6 +50,7 @@ struct Waiting {
     lines: Vec<u8>,
     lost: u64,
     is_writing: bool,
+    is_idle: bool,
 }
 
 fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
@@ -97,8 +100,9 @@ impl AuditFile {
             waiting.lost += 1;
             LOST.fetch_add(1, Relaxed);
         }
+        let was_idle = mem::take(&mut waiting.is_idle);
         drop(waiting);
-        if is_a_change {
+        if is_a_change || was_idle {
             self.writer.unpark();
         }
     }
@@ -143,9 +147,14 @@ fn keep_writing(
                 (unreported, has_failed) = (0, false);
             }
         }
+        let is_idle = {
+            let mut waiting = lock(&waiting);
+            waiting.is_writing = false;
+            waiting.is_idle = lines.is_empty() && waiting.lines.is_empty() && unreported == 0;
+            waiting.is_idle
+        };
         lines.clear();
-        lock(&waiting).is_writing = false;
-        thread::park_timeout(WRITE_EVERY);
+        thread::park_timeout(if is_idle { IDLE_SLEEP } else { WRITE_EVERY });
     }
 }
 
