@@ -13,7 +13,7 @@ use super::{
     ACKED_WITHIN, Spell, WHOLE_WITHIN,
     restores::{audit_after_losses, calm_down, readable, settle, start_without, trouble},
 };
-use crate::{OnDisk, Shape, Trace, World};
+use crate::{Fault, OnDisk, Shape, Trace, World};
 
 const TAIL_AFTER: Duration = Duration::from_secs(4);
 /// A round and its backup make some thirty requests, and one in ten takes the simulated store up to 3 s.
@@ -155,4 +155,5 @@ fn lose_every_server(world: &mut World, rng: &mut ChaCha8Rng, is_amid_faults: bo
         );
     }
     settle(world);
+    world.inflict(Fault::Rekey);
 }
