@@ -191,18 +191,24 @@ impl Layout {
     ) -> Option<ServerId> {
         let left = self.survivors(log, replicas);
         // Amid a move it needs a vote from each set of voters, so it cannot lead if a whole set is lost.
-        let is_lost =
-            |set: &BTreeSet<ServerId>| set.len() >= REPLICAS && set.is_subset(&self.removed);
+        let is_doomed = |it: &ReplicaState| {
+            it.electorates
+                .iter()
+                .any(|set| set.is_subset(&self.removed))
+        };
         let candidacy = |it: &ReplicaState| match it.candidacy {
-            Candidacy::Stands(_) if is_lost(&it.voters) || is_lost(&it.others) => {
-                Candidacy::NotAVoter
-            }
+            Candidacy::Stands(_) | Candidacy::Moot if is_doomed(it) => Candidacy::NotAVoter,
             other => other,
         };
         let is_outdone = |ours: &ReplicaState| {
+            // A voter goes by its whole log.
+            let least = match ours.candidacy {
+                Candidacy::Stands(end) => end,
+                _ => ours.applied,
+            };
             left.iter().any(|(_, it)| match candidacy(it) {
                 Candidacy::Moot => true,
-                Candidacy::Stands(end) => end >= ours.applied,
+                Candidacy::Stands(end) => end >= least,
                 Candidacy::Behind | Candidacy::NotAVoter => false,
             })
         };

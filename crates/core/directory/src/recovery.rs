@@ -25,6 +25,9 @@ pub struct ReplicaState {
     pub voters: BTreeSet<ServerId>,
     /// Learners, and voters that are on their way out.
     pub others: BTreeSet<ServerId>,
+    /// Each set of voters from which it needs a quorum, now or by the end of its log. Earlier releases do not say.
+    #[serde(default)]
+    pub electorates: BTreeSet<BTreeSet<ServerId>>,
     pub stage: ReplicaStage,
     pub candidacy: Candidacy,
 }
@@ -117,6 +120,7 @@ impl Layout {
                 applied: LogPosition::default(),
                 voters: BTreeSet::new(),
                 others: BTreeSet::new(),
+                electorates: BTreeSet::new(),
                 stage: children.map_or(ReplicaStage::Open, ReplicaStage::Closed),
                 candidacy: Candidacy::Moot,
             }

@@ -128,6 +128,7 @@ impl State {
             applied: Default::default(),
             voters: VOTERS.into(),
             others: Default::default(),
+            electorates: Default::default(),
             candidacy: directory::Candidacy::Moot,
             stage: match log.shard.close {
                 Some(close) => ReplicaStage::Closed(named(self, close.children)),

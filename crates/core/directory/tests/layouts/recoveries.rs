@@ -41,6 +41,7 @@ fn recover(
         },
         voters: (1..=5).map(ServerId).collect(),
         others: Default::default(),
+        electorates: Default::default(),
         stage,
         candidacy: wrenfield_directory::Candidacy::Moot,
     };

@@ -5,11 +5,14 @@
 //! changes of membership. Whoever knows of a later one, from its own log or from the directory, will not vote
 //! for or follow an earlier one, and says so. A replica that hears of one stops leading, and so stops answering.
 
+use std::collections::BTreeSet;
+
 use directory::{Candidacy, LogPosition, ServerId};
 
 use super::Replica;
 use crate::Checkpointed;
 use crate::adapter::Role;
+use crate::command::Command;
 use crate::memory_log::EntryId;
 use crate::message::{Body, Header};
 use crate::quorum::RecoveryState;
@@ -67,6 +70,18 @@ impl Replica {
         } else {
             Candidacy::NotAVoter
         }
+    }
+
+    /// Each set of voters from which it needs a quorum, or will once it has applied all its log.
+    pub fn electorates(&self) -> BTreeSet<BTreeSet<ServerId>> {
+        let mut sets = BTreeSet::from_iter(self.applied.membership.halves().cloned());
+        for index in self.applied.index + 1..=self.log().last() {
+            if let Some(Command::Reconfigure(next)) = self.log().get(index).and_then(Command::parse)
+            {
+                sets.extend(next.halves().cloned());
+            }
+        }
+        sets
     }
 
     pub(super) fn stand_down_if_superseded(&mut self) {

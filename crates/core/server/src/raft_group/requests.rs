@@ -126,6 +126,7 @@ impl RaftGroup {
             applied: self.replica.position(),
             voters,
             others,
+            electorates: self.replica.electorates(),
             stage: self.stage(),
             candidacy: self.replica.candidacy(),
         }
