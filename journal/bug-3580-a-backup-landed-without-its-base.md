@@ -19,6 +19,6 @@ One spell elsewhere cannot cover both looks and spare the beginning, as in [bug 
 
 **Cost.** Such a backup makes three or four more requests. One that is whole makes no more.
 
-**Not covered.** Two spells within one backup, and a bucket that has no multipart uploads. A backup that goes wholly to another store with the group's mark still counts as done, as it did before there were bases.
+**Not covered.** Two spells within one backup, and a bucket that has no multipart uploads. [Bug 3602](bug-3602-a-backup-in-another-store-counted.md) tells what became of those, and of a backup that goes wholly to another store.
 
 **Test.** `a_backup_never_lands_without_its_pieces_…` in the simulation ends a spell after each number of requests from 1 to 24. The storms' check was right, and is unchanged.

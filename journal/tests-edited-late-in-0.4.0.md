@@ -12,7 +12,7 @@ The edits to tests from 93bdb1ac to 8c2eb582, judged by reading alone. Their rea
 | `purge_moves_the_whole_archive.py` | 3bf0d415 raised its limits from 0.5 and 1.5 of the archive to 0.6 and 1.6 | The tenth is for each server's first trial of the store, at 5 MiB. But the second purge gets it too, and the trials could have been subtracted. A full rewrite, at about 3, still fails, and no check of the reports changed |
 | `cut_off_from_a_far_shard` | It chooses a vehicle whose shard shares at most two servers with each shard of the receiver's site | It is narrower, with the same assertions and limits. Its premise was wrong for the old choice, since that server is meant to leave the routes. But that case is no longer run, and the commit does not say which change ended the race that had let it pass |
 | `a_flap_sends_a_vehicle_to_one_server_of_a_cold_site_or_per_packet_to_all` | Its vehicle has 0.3.0's firmware | It is as strict about the router, since a copy from another port may rightly reach another server. But it no longer shows that today's firmware goes through a drill's flaps with no handshake |
-| The storms of tails | c758a1d4 took out the forced rekey after each restore | Rekeys now come only at random. [Its entry](tails-in-the-store.md) gives reasons for three other easings of these new storms, and none for this one |
+| The storms of tails | c758a1d4 took out the forced rekey after each restore | Rekeys now come only at random. [Its entry](tails-in-the-store.md) gives reasons for three other easings of these new storms, and none for this one. It has since been put back, and found [bug 3602](bug-3602-a-backup-in-another-store-counted.md) |
 
 Bugs 1281, 1282, 1560, 1561 and 1963 left the README's known issues for [the limits](../docs/limits.md), unfixed. Each keeps its expected failure.
 

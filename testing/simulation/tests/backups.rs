@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use directory::{Archive, Autosplit, LogId, Redundancy};
 use server::Request;
 use storage::backups;
-use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
 
 const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -220,4 +220,42 @@ fn a_backup_never_lands_without_its_pieces_whenever_a_spell_in_another_store_end
             assert!(world.backups()[&shard].rank >= before);
         }
     }
+}
+
+/// Revokes a vehicle while its leader sees another store. Returns the rank of the real store's backup.
+fn revoke_during_a_spell_in_another_store(world: &mut World, lasts: Duration) -> server::Rank {
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    world.run_for(seconds(40));
+    let (session, shard) = (world.session_of(0), world.shard_of(0));
+    let before = world.backups()[&shard].rank;
+    let leader = world.leader_of(LogId::Shard(shard)).unwrap();
+    world.inflict(Fault::Store(StoreFault::Unshared(leader), lasts));
+    world.command(Request::Revoke { session });
+    world.run_for(lasts - seconds(1));
+    assert_eq!(world.backups()[&shard].rank, before);
+    before
+}
+
+/// Bug 3602.
+#[test]
+fn a_backup_that_went_wholly_to_another_store_is_made_again_soon_after_the_spell() {
+    for lasts in [seconds(30), seconds(100)] {
+        let mut world = World::new(4, Shape::calm(3, 2, 4));
+        let before = revoke_during_a_spell_in_another_store(&mut world, lasts);
+        world.run_for(lasts.max(seconds(60)));
+        assert!(world.backups()[&world.shard_of(0)].rank > before);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the real store lacks it")]
+fn known_issue_3602_a_revocation_is_not_confirmed_by_a_backup_in_another_store() {
+    let mut world = World::new(4, Shape::calm(3, 2, 4));
+    revoke_during_a_spell_in_another_store(&mut world, seconds(40));
+    let answer = world.answer_to(Request::ConfirmBackup(world.session_of(0)));
+    let is_confirmed = matches!(answer, Ok(server::Answer::WaitingFor(it)) if it.is_empty());
+    assert!(
+        !is_confirmed,
+        "it is confirmed, and the real store lacks it"
+    );
 }

@@ -100,6 +100,7 @@ impl Jobs {
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
+            Job::LookForBackup { shard, rank } => archive::look_for_backup(shared, shard, rank),
             Job::SendTails(round) => archive::send_tails(shared, *round),
             Job::FindTraces { shard, log } => archive::find_traces(shared, shard, log),
             Job::LeaveFootprint { shard, name, log } => {
@@ -286,6 +287,7 @@ fn carry_out(
         | Job::Sweep(_)
         | Job::UseStoreKey(_)
         | Job::BackUp { .. }
+        | Job::LookForBackup { .. }
         | Job::SendTails(_)
         | Job::FindTraces { .. }
         | Job::LeaveFootprint { .. }

@@ -165,6 +165,11 @@ pub enum Job {
         epoch: u64,
         backup: Box<Backup<Flush>>,
     },
+    /// It is answered only if the store does not list that backup.
+    LookForBackup {
+        shard: ShardId,
+        rank: Rank,
+    },
     /// It is always answered.
     SendTails(Box<crate::TailRound>),
     /// Asks the store for whatever is from beyond the end of `log`.
@@ -423,6 +428,10 @@ pub enum Done {
         shard: ShardId,
         rank: Rank,
         outcome: Result<(), String>,
+    },
+    BackupIsMissing {
+        shard: ShardId,
+        rank: Rank,
     },
     Tailed {
         shard: ShardId,

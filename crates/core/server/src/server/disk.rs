@@ -50,6 +50,7 @@ impl Server {
             | Done::Wiped { shard, .. }
             | Done::Swept { shard, .. }
             | Done::BackedUp { shard, .. }
+            | Done::BackupIsMissing { shard, .. }
             | Done::Tailed { shard, .. }
             | Done::FoundTraces { shard, .. }
             | Done::LeftFootprint { shard, .. }

@@ -28,6 +28,9 @@ const FIRST_AFTER: Duration = Duration::from_secs(2);
 /// once what it took.
 const MIN_REST: Duration = Duration::from_millis(500);
 const MAX_REST: Duration = Duration::from_secs(10);
+/// A backup may have gone to another store that has the group's mark, or been deleted. So the leader looks for it once it is
+/// this old, and each time that its age has doubled.
+const FIRST_LOOK: Duration = Duration::from_secs(60);
 /// The disk drops a job while it has another for the same shard, as it may from an earlier term.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -52,6 +55,7 @@ pub(super) struct Backups {
 struct Taken {
     rank: Rank,
     began: Duration,
+    look_at: Duration,
     date: WallTime,
     cure: SeriesRank,
     requests: u64,
@@ -188,7 +192,12 @@ impl Backups {
         };
         if will_do {
             self.obstacle = None;
-            return None;
+            let last = self.last.as_mut().filter(|it| cx.now >= it.look_at)?;
+            last.look_at = cx.now + (cx.now - last.began).min(MAX_INTERVAL);
+            return Some(Job::LookForBackup {
+                shard,
+                rank: last.rank,
+            });
         }
         let rank = Rank {
             series: state.ledger.series_rank(),
@@ -207,6 +216,7 @@ impl Backups {
         let taken = self.under_way.insert(Taken {
             rank,
             began: cx.now,
+            look_at: cx.now + FIRST_LOOK,
             date: state.calendar.date_of(state.time),
             cure: secret.handshake.store_certificate().terms.cure,
             requests: self.requests,
@@ -230,6 +240,10 @@ impl Backups {
         });
         let epoch = archive.epoch;
         Some(Job::BackUp { epoch, backup })
+    }
+
+    pub fn on_missing(&mut self, rank: Rank) {
+        self.last.take_if(|it| it.rank == rank);
     }
 
     pub fn on_done(&mut self, rank: Rank, outcome: Result<(), String>, now: Duration) {

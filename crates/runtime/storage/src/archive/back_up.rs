@@ -40,6 +40,17 @@ pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     }
 }
 
+/// A store that cannot be listed gives no evidence.
+pub fn look_for_backup(shared: &Arc<Shared>, shard: ShardId, rank: Rank) {
+    spawn(shared, Work::FindBackup(shard), move |shared| {
+        let listed = connect(shared, None)
+            .and_then(|it| it.call(|store| backups::ranks(store, it.group, shard)));
+        if listed.is_ok_and(|all| all.iter().all(|it| *it < rank)) {
+            shared.done(Done::BackupIsMissing { shard, rank });
+        }
+    });
+}
+
 fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), Error> {
     let connection = connect(shared, Some(epoch))?;
     let (group, shard, rank) = (connection.group, backup.shard, backup.rank);

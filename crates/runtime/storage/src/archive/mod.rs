@@ -44,7 +44,7 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
-    back_up::back_up,
+    back_up::{back_up, look_for_backup},
     check::check,
     footprints::leave_footprint,
     inspect::{ArchiveInspection, ArchiveListing},
