@@ -18,4 +18,4 @@ So the real store has it within a minute of the fault's end, or within as long a
 **Still open.** Meanwhile the backup counts, so a revocation or an erasure may be confirmed though the real store lacks it.
 Bug 3580's other two cases also stand, by reading, and have no test. With two such faults within one backup, or one in a bucket that has no multipart uploads, a backup can land without its base.
 
-**Tests.** The last two in the simulation's `backups.rs`. The second is expected to fail.
+**Tests.** The last two in the simulation's `backups.rs`. The second is expected to fail. Seed 12 now passes, and so did 24 new storms of tails from seed 850000, and four of restores from 850108.

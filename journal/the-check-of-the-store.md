@@ -19,7 +19,7 @@ Real servers sent their first tail after four minutes, which is too slow for so 
 | An erasure that is not purged does not come back in a restore | With and without a pause | Held |
 | Tails expire | In an open shard and in a closed one | Held |
 | A kept backup keeps its base, and a bad base is never taken for none | 11,000 vehicles, through a failover, a purge and a fresh rekey. Each base was then garbled, and removed | Held. The restore stops, and names the file |
-| Inputs give way on a small disk | 100 MiB disks were filled to about 60, with both holders of parity killed now and then. A vehicle was erased, and two disks were then emptied | Held in one run. In another `erase --now` had not ended after 150 s, and the feed was right. A purge waits for room, but that was not shown to be the cause |
+| Inputs give way on a small disk | 100 MiB disks were filled to about 60, with both holders of parity killed now and then. A vehicle was erased, and two disks were then emptied | Held in one run. In another `erase --now` had not ended after 150 s, and the feed was right. It was waiting for room. That was later repeated in four runs of four: the disks had 30 to 39 MiB free, and a 17 MiB piece needed 47. One was then given 200 MiB, and ended in 9 s. `status` said that disks were filling up, but not that the purge was waiting for that |
 | The metric says what a disaster would lose | A tail was garbled while its shard ran on | **Bug 3524** |
 | Reports that the store has are not given up | An unsafe recovery | **Bug 3523** |
 | A rehearsal can run beside the group | The group purged, or archived, during the copying | **Bugs 3520 and 3521** |
