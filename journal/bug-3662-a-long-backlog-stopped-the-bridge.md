@@ -14,5 +14,8 @@ The bridge assumed that a broker keeps to its window, and MQTT allows at most 65
 | Drop all that came by a connection that has gone | If the broker has lost its session, the bridge has the only copy |
 | **Go on reading while waiting to write. Save about 8,192 messages of a connection that has gone, and then ask the next connection whether the broker kept the rest** | Nothing changes for a broker that keeps to the guide's window |
 
+That first fix was not enough. Four kills of the bridge then had 400,000 messages saved as 479,982, with none flagged. Acknowledgements that had been written were still unread by the broker, and died with the socket. With the broker paused before the first kill, two runs saved 664,276 and 840,050.
+So after every 8,192 the bridge now waits until the broker has read them. MQTT has no answer to an acknowledgement, and our client cannot send a ping on demand, so it unsubscribes from a topic that it never had.
+
 With such a broker the backlog now moves into the bridge's memory, which is bounded only by what the broker holds. The thread that carries commands had the same wait, and shares the fix.
-`gateways/long_backlog_stops_the_bridge.py` shows both faults with that Mosquitto, and each was `BROKEN` before. A broker that keeps to its window shows neither.
+`gateways/long_backlog_stops_the_bridge.py` shows all three faults with that Mosquitto, and each was `BROKEN` before. A broker that keeps to its window shows none.

@@ -1,8 +1,10 @@
 """The broker has 400,000 messages for a bridge that was away. Mosquitto 2.0.11 sends them far ahead of their
-acknowledgements. Each must be saved once. With `restart`, the broker is also stopped cleanly and started again meanwhile."""
+acknowledgements. Each must be saved once. With `restart`, the broker is also stopped cleanly and started again meanwhile.
+With `kill`, the broker is slow to read acknowledgements, and the bridge is killed five times."""
 
 import collections
 import json
+import signal
 import sys
 import time
 
@@ -10,7 +12,6 @@ from group import Group, need, verdict, wait_for
 from mqtt import Broker
 
 VANS, AT_A_TIME, ROUNDS = 32, 1000, 400
-SILENCE_S = 120
 group = Group([2, 2, 1]).found()
 group.must("quota", "--reports-per-s", 10**6, "--bytes-per-s", 10**9, "--backlog", 10**6)
 settings = f"persistence true\npersistence_location {group.root}/\n"
@@ -29,6 +30,15 @@ def last_of_a_van() -> int:
     return int(group.must("query", f"v{VANS - 1}", "--last", 1) or -1)
 
 
+def await_last(patience_s: float) -> None:
+    """Or until nothing has been saved for that long."""
+    last, moved_at = -1, time.monotonic()
+    while last != total - 1 and time.monotonic() < moved_at + patience_s:
+        if (now := last_of_a_van()) != last:
+            last, moved_at = now, time.monotonic()
+        time.sleep(0.3)
+
+
 bridge = broker.bridge()
 bridge.terminate()
 bridge.wait()
@@ -44,12 +54,21 @@ with group.paused():
         broker.process.terminate()
         broker.process.wait()
         broker.start()
+    elif "kill" in sys.argv:
+        broker.process.send_signal(signal.SIGSTOP)
+if "kill" in sys.argv:
+    await_last(patience_s=5)
+    bridge.kill()
+    bridge.wait()
+    broker.process.send_signal(signal.SIGCONT)
+    bridge = broker.bridge()
+for mark in (60_000, 130_000, 200_000, 300_000) * ("kill" in sys.argv):
+    wait_for(f"message {mark}", lambda mark=mark: last_of_a_van() > mark, 300)
+    bridge.kill()
+    bridge.wait()
+    bridge = broker.bridge()
 
-last, moved_at = -1, time.monotonic()
-while last != total - 1 and time.monotonic() < moved_at + SILENCE_S:
-    if (now := last_of_a_van()) != last:
-        last, moved_at = now, time.monotonic()
-    time.sleep(0.3)
+await_last(patience_s=120)
 counts = collections.Counter(json.loads(it)["payload"] for it in group.must("feed").splitlines())
 verdict(
     len(counts) != total or counts.total() != total,

@@ -121,7 +121,7 @@ impl Relay {
                     self.save_results(&batch, &mut work)?;
                     work.news.acknowledge(&work.client, &batch);
                 }
-                None => {}
+                Some(News::CaughtUp) | None => {}
             }
             work.due.extend(std::mem::take(
                 &mut *changed.lock().unwrap_or_else(PoisonError::into_inner),

@@ -7,6 +7,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
     },
     thread,
@@ -16,6 +17,7 @@ use std::{
 use rumqttc::{Client, ClientError, Publish};
 
 use super::{Saver, journal::Record};
+use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
 /// More than MQTT lets a broker leave unacknowledged. But Mosquitto 2.0.11 sends a whole window more for each
 /// acknowledgement. Its backlog then passes through to `taken`, which only the broker's own store bounds.
@@ -27,6 +29,8 @@ pub(super) enum News {
     Connected(Record, Weak<Client>),
     /// By the last of those connections.
     Message(Publish),
+    /// The broker has answered [`Deliveries::await_broker`].
+    CaughtUp,
 }
 
 pub(super) struct Deliveries {
@@ -80,6 +84,18 @@ impl Deliveries {
     pub fn acknowledge(&mut self, client: &Weak<Client>, batch: &[Publish]) {
         for message in batch {
             self.send(client, |it| Ok(it.try_ack(message)?));
+        }
+    }
+
+    /// Until the broker has read all that was sent to it, or the connection has gone. Nothing answers an acknowledgement,
+    /// so this ends a subscription that was never made, which a broker must answer (MQTT 3.1.1, section 3.10.4).
+    pub fn await_broker(&mut self, client: &Weak<Client>, stop: &AtomicBool) {
+        self.send(client, |it| Ok(it.try_unsubscribe("wrenfield/none")?));
+        while client.strong_count() > 0 && !stop.load(Relaxed) {
+            match self.channel.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+                Ok(News::CaughtUp) => return,
+                news => self.taken.extend(news),
+            }
         }
     }
 

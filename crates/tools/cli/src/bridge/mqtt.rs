@@ -32,8 +32,8 @@ use super::{
 };
 use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
-/// The journal recognises only the last 32,768 messages, so fewer must be saved and not yet acknowledged. This many
-/// acknowledgements may wait to be sent, and about as many more messages are saved once their connection has gone.
+/// The journal recognises only the last 32,768 messages, so the broker must never have that many to send again that are
+/// saved. It may be about this many acknowledgements behind, and about as many messages are saved once their connection has gone.
 const MAX_UNACKNOWLEDGED: usize = 8192;
 /// The longest that MQTT allows. A message that is over our limit would end each connection, and come again on the next.
 const MAX_PACKET_BYTES: usize = (1 << 28) - 1;
@@ -140,7 +140,14 @@ pub fn run(
         thread::spawn(move || listen(options, &filter, Some(connections), tell, &is_stopping));
     // `orphans` counts the messages that were saved after their connection had gone.
     let (mut client, mut orphans, mut is_passing_over) = (Weak::new(), 0, false);
+    // The acknowledgements that the broker is not known to have read.
+    let mut unread = 0;
     while !stop.load(Relaxed) {
+        if unread > MAX_UNACKNOWLEDGED {
+            deliveries.await_broker(&client, stop);
+            unread = 0;
+            continue;
+        }
         if orphans > MAX_UNACKNOWLEDGED {
             let Some(will_come_again) = deliveries.will_come_again(LOOK_FOR_SIGNALS_EVERY) else {
                 continue;
@@ -148,7 +155,7 @@ pub fn run(
             (orphans, is_passing_over) = (0, will_come_again);
         }
         match deliveries.next(LOOK_FOR_SIGNALS_EVERY) {
-            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Timeout) | Ok(News::CaughtUp) => {}
             Err(RecvTimeoutError::Disconnected) => {
                 listener.join().expect("the listener does not panic")?;
                 break;
@@ -163,11 +170,13 @@ pub fn run(
                     saver.journal.recognise(delivery_of(&it));
                 }
                 pass_on(&batch, read, &mut saver)?;
+                let owed = batch.iter().filter(|it| it.qos != QoS::AtMostOnce).count();
                 if client.strong_count() > 0 {
                     saver.journal.note(Record::Acknowledging)?;
                     deliveries.acknowledge(&client, &batch);
+                    unread += owed;
                 } else {
-                    orphans += batch.iter().filter(|it| it.qos != QoS::AtMostOnce).count();
+                    orphans += owed;
                 }
             }
         }
@@ -182,6 +191,7 @@ pub fn run(
                 deliveries.send(&client, disconnect);
             }
             News::Message(it) => saver.journal.recognise(delivery_of(&it)),
+            News::CaughtUp => {}
         }
     }
     saver.journal.compact()
@@ -244,6 +254,7 @@ pub(super) fn listen(
         for event in connection.iter() {
             match event {
                 Ok(Event::Incoming(Packet::Publish(it))) => tell(News::Message(it))?,
+                Ok(Event::Incoming(Packet::UnsubAck(_))) => tell(News::CaughtUp)?,
                 Ok(Event::Incoming(Packet::ConnAck(it))) => {
                     let has_session = it.session_present;
                     if has_subscribed && !has_session {
