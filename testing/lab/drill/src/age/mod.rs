@@ -1,15 +1,16 @@
 //! Whether cost grows with age: fills one shard of a real group as a month would, and then times queries,
-//! restarts and the rebuilding of a replica while its vehicles go on reporting.
+//! restarts, a failover, the rebuilding of a replica and a restore, while its vehicles go on reporting.
 //!
 //! Every report is sent and acknowledged in the ordinary way. Only the hours are hurried: each ends with
 //! a call for the flush that a quiet shard makes by itself once an hour.
 
+mod cost;
 mod fleet;
 
 use std::{
+    collections::VecDeque,
     fs::{self, File},
     iter,
-    ops::Range,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -27,7 +28,9 @@ use crate::{
     group::{Founding, Group, Server},
     host::{self, Scratch},
     needs::Needs,
+    s3::S3Server,
 };
+use cost::{Cost, Reading};
 use fleet::{Fleet, PARKED, payload};
 
 /// Each site has one shard, and every server a replica of it. The first site's is filled.
@@ -38,8 +41,9 @@ duration_s = 1
 cluster = { sites = 5, servers_per_site = 1 }
 group = [{ name = "unused", count = 1, period_s = 5 }]
 "#;
-/// One shard's share of 2 million vehicles on 480 servers.
-const VEHICLES: usize = 4167;
+const HOURS_IN_A_MONTH: u64 = 720;
+/// A flush is answered once the idle shards have made theirs too, which takes them several of the filled one's hours.
+const FLUSHES_IN_FLIGHT: usize = 8;
 const PARKED_REPORTS: u64 = 100;
 /// What an archive leaves on local disks by default.
 const LOCAL_HOURS: u64 = directory::Archive::DEFAULT_AFTER_S / 3600;
@@ -52,6 +56,7 @@ const POLL: Duration = Duration::from_millis(50);
 pub struct Age {
     pub reports: u64,
     pub hours: u64,
+    pub vehicles: u16,
     /// Whether all but the last day goes to an archive.
     pub archive: bool,
     /// Gets `logs/`, and holds the servers' disks meanwhile.
@@ -65,6 +70,7 @@ struct Aged<'a> {
     /// Nearest the shard's home first, so the first leads it. Vehicles and queries go to the last.
     servers: Vec<&'a Server>,
     sessions: Vec<SessionId>,
+    reports_an_hour: u64,
 }
 
 impl Age {
@@ -92,35 +98,32 @@ impl Age {
         let servers = Vec::from_iter(group.servers.values());
         let enroller = group.authority.enroller();
         let vehicles =
-            (0..VEHICLES).map(|number| enroller.derive(&format!("van-{number}"), SiteId(1)));
+            (0..self.vehicles).map(|number| enroller.derive(&format!("van-{number}"), SiteId(1)));
         let mut fleet = Fleet::new(vehicles, servers[4].for_load().vehicles)?;
         let aged = Aged {
             group,
             servers,
             sessions: fleet.sessions(),
+            reports_an_hour: (self.reports).div_ceil(self.hours * u64::from(self.vehicles - 1)),
         };
 
-        aged.fill(
-            &mut fleet,
-            self.hours,
-            self.reports.div_ceil(self.hours * (VEHICLES as u64 - 1)),
-        )?;
+        aged.fill(&mut fleet, self.hours)?;
         let stop = AtomicBool::new(false);
         let (phases, waits) = thread::scope(|scope| {
             let vehicles = scope.spawn(|| fleet.send_paced(&stop));
-            let phases = aged.try_everything();
+            let phases = aged.try_everything(self.hours);
             stop.store(true, Ordering::Relaxed);
             (phases, vehicles.join().expect("a panic ends the run"))
         });
         let (phases, waits) = (phases?, waits?);
-        for (what, span) in phases {
+        for (what, cost) in phases {
             let within = waits
                 .iter()
-                .filter(|(due, _)| span.contains(due))
+                .filter(|(due, _)| cost.span.contains(due))
                 .map(|(_, wait)| *wait);
             println!(
-                "{what}: {:.1?}; waits for acks {}",
-                span.end - span.start,
+                "{what}: {:.1?}; {cost}; waits for acks {}",
+                cost.span.end - cost.span.start,
                 spread(within.collect())
             );
         }
@@ -140,48 +143,42 @@ impl Age {
 
 impl Aged<'_> {
     /// The last hour is left unflushed, for a restart to replay.
-    fn fill(&self, fleet: &mut Fleet, hours: u64, reports_an_hour: u64) -> anyhow::Result<()> {
-        let began = Instant::now();
+    fn fill(&self, fleet: &mut Fleet, hours: u64) -> anyhow::Result<()> {
+        let (vehicles, reports_an_hour) = (self.sessions.len(), self.reports_an_hour);
         // A month's reports come in minutes.
         let lift_quota = || self.servers[0].api.set_quota(directory::Quota::UNLIMITED);
         wait_until("the quota to be lifted", || {
             lift_quota().is_ok_and(|progress| progress.is_done())
         })?;
-        fleet.send_at_once(0..VEHICLES, reports_an_hour)?;
+        fleet.send_at_once(0..vehicles, reports_an_hour)?;
         let parked_extra = PARKED_REPORTS.saturating_sub(reports_an_hour);
         fleet.send_at_once(PARKED..PARKED + 1, parked_extra)?;
-        let (mut archived_segments, mut local_hours) = (0, hours - 1);
-        for hour in 1..hours {
-            wait_until("a flush", || {
-                self.servers[0]
-                    .api
-                    .flush()
-                    .is_ok_and(|progress| progress.is_done())
-            })?;
-            if self.group.store.is_some() && hour == hours.saturating_sub(LOCAL_HOURS).max(1) {
-                (archived_segments, local_hours) = (self.archive_everything()?, hours - 1 - hour);
-            }
-            fleet.send_at_once(PARKED + 1..VEHICLES, reports_an_hour)?;
-            if hour % 72 == 0 {
-                eprintln!("day {} after {:.0?}", hour / 24, began.elapsed());
-            }
+        let (mut archived_segments, mut archived_flushes, mut hour) = (0, 0, 0);
+        if self.group.store.is_some() {
+            hour = hours.saturating_sub(LOCAL_HOURS).max(1) - 1;
+            self.pass(fleet, hour)?;
+            self.flush()?;
+            (archived_segments, archived_flushes) = (self.archive_everything()?, self.flushes()?);
+            fleet.send_at_once(PARKED + 1..vehicles, reports_an_hour)?;
+            hour += 1;
         }
-        let is_compacted = |it: storage::ReplicaStatus| it.flushes == hours - 1 && it.tasks == 0;
+        self.pass(fleet, hours - 1 - hour)?;
         let segments = || {
             self.log_status()
                 .map_or(u64::MAX, |seen| seen.history.segments)
         };
         wait_until("compaction", || {
-            segments() <= archived_segments + segments_after(local_hours)
-                && self
-                    .servers
-                    .iter()
-                    .all(|it| self.on_disk(it).is_some_and(is_compacted))
+            let Ok(flushes) = self.flushes() else {
+                return false;
+            };
+            let is_compacted = |it: storage::ReplicaStatus| it.flushes == flushes && it.tasks == 0;
+            segments() <= archived_segments + segments_after(flushes - archived_flushes)
+                && (self.servers.iter()).all(|it| self.on_disk(it).is_some_and(is_compacted))
         })?;
         println!(
             "{} reports of 8 B in {} flushes, compacted into {} segments, {} MiB a replica",
-            reports_an_hour * (hours * (VEHICLES as u64 - 1) + 1) + parked_extra,
-            hours - 1,
+            reports_an_hour * (hours * (vehicles as u64 - 1) + 1) + parked_extra,
+            self.flushes()?,
             segments(),
             self.on_disk(self.servers[0])
                 .context("server 1 has gone")?
@@ -189,6 +186,38 @@ impl Aged<'_> {
                 >> 20,
         );
         Ok(())
+    }
+
+    /// Ends an hour with a flush and sends the next, so many times. Two flushes that share an entry make one, so there
+    /// may be a few fewer.
+    fn pass(&self, fleet: &mut Fleet, hours: u64) -> anyhow::Result<()> {
+        let began = Instant::now();
+        thread::scope(|scope| {
+            let mut flushes = VecDeque::new();
+            for hour in 1..=hours {
+                flushes.push_back(scope.spawn(|| self.flush()));
+                fleet.send_at_once(PARKED + 1..self.sessions.len(), self.reports_an_hour)?;
+                let may_wait = if hour < hours { FLUSHES_IN_FLIGHT } else { 0 };
+                for flush in flushes.drain(..flushes.len().saturating_sub(may_wait)) {
+                    flush.join().expect("a panic ends the run")?;
+                }
+                if hour % HOURS_IN_A_MONTH == 0 {
+                    eprintln!("day {} after {:.0?}", hour / 24, began.elapsed());
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn flush(&self) -> anyhow::Result<()> {
+        wait_until("a flush", || {
+            (self.servers[0].api.flush()).is_ok_and(|progress| progress.is_done())
+        })
+    }
+
+    fn flushes(&self) -> anyhow::Result<u64> {
+        let replica = self.on_disk(self.servers[0]);
+        Ok(replica.context("server 1 has gone")?.flushes)
     }
 
     /// Stands in for the passing of days. Returns how many segments the shard has.
@@ -212,10 +241,10 @@ impl Aged<'_> {
             .segments)
     }
 
-    fn try_everything(&self) -> anyhow::Result<Vec<(&'static str, Range<Instant>)>> {
-        let began = Instant::now();
+    fn try_everything(&self, hours: u64) -> anyhow::Result<Vec<(&'static str, Cost)>> {
+        let began = Reading::of(self.group);
         thread::sleep(Duration::from_secs(10));
-        let mut phases = vec![("calm", began..Instant::now())];
+        let mut phases = vec![("calm", began.until_now(self.group))];
         phases.push((
             "restart of a follower",
             self.restart(&self.servers[1..2], false)?,
@@ -228,6 +257,11 @@ impl Aged<'_> {
             "rebuild on an empty disk",
             self.restart(&self.servers[2..3], true)?,
         ));
+
+        phases.push(("failover", self.fail_over()?));
+        self.repeat("status", 0.., false, |_| {
+            Ok(self.servers[4].api.status().map(drop)?)
+        })?;
 
         let (parked, active) = (
             || iter::repeat(&self.sessions[PARKED]),
@@ -260,13 +294,26 @@ impl Aged<'_> {
                 is_cold,
             )?;
         }
+        let in_a_month = self.reports_an_hour * hours.min(HOURS_IN_A_MONTH);
+        for (which, from) in [
+            ("first", 0),
+            ("last", self.reports_an_hour * hours - in_a_month),
+        ] {
+            let what = format!("query for an active vehicle's {which} month, of {in_a_month}");
+            self.repeat(&what, active(), false, |session| {
+                self.read(*session, Start::From(from), Some(from + in_a_month))
+            })?;
+        }
         phases.push(("restart of all five", self.restart(&self.servers, false)?));
+        if let Some(store) = &self.group.store {
+            phases.push(("restore from the store", self.restore(store)?));
+        }
         Ok(phases)
     }
 
     /// From the start of the processes, with nothing in the page cache, until they are healthy and the
     /// shard has five recovered replicas that are up to date, and its history needs no repair.
-    fn restart(&self, servers: &[&Server], on_empty_disk: bool) -> anyhow::Result<Range<Instant>> {
+    fn restart(&self, servers: &[&Server], on_empty_disk: bool) -> anyhow::Result<Cost> {
         for server in servers {
             let mut machine = server.machine.locked();
             machine.kill()?;
@@ -277,7 +324,7 @@ impl Aged<'_> {
             }?;
         }
         thread::sleep(DOWN_FOR);
-        let began = Instant::now();
+        let began = Reading::of(self.group);
         servers
             .iter()
             .try_for_each(|server| server.machine.locked().start(self.group.scratch))?;
@@ -291,9 +338,62 @@ impl Aged<'_> {
         wait_until("the shard to be whole", || {
             servers.iter().all(is_back) && self.is_whole()
         })?;
-        let span = began..Instant::now();
+        let cost = began.until_now(self.group);
         thread::sleep(DOWN_FOR);
-        Ok(span)
+        Ok(cost)
+    }
+
+    /// From the leader's death until a query is answered again.
+    fn fail_over(&self) -> anyhow::Result<Cost> {
+        let leader = self.log_status().and_then(|seen| seen.replica.leader);
+        let place = (self.servers.iter()).position(|it| Some(it.id) == leader);
+        let place = place.context("the shard has no leader")?;
+        let began = Reading::of(self.group);
+        self.servers[place].machine.locked().kill()?;
+        let other = self.servers[(place + 1) % self.servers.len()];
+        wait_until("a new leader", || {
+            (other
+                .api
+                .page(self.sessions[PARKED + 1], Start::Last(1).into()))
+            .is_ok()
+        })?;
+        let cost = began.until_now(self.group);
+        self.restart(&self.servers[place..=place], false)?;
+        Ok(cost)
+    }
+
+    /// A rehearsal, which does a restore's work and leaves the group running. It prints what the command itself used.
+    fn restore(&self, store: &S3Server) -> anyhow::Result<Cost> {
+        let scratch = self.group.scratch.dir();
+        let (keys, new) = (scratch.join("store.env"), scratch.join("restored"));
+        fs::write(&keys, S3Server::CREDENTIALS)?;
+        let old = self.group.authority.paths().dir();
+        let began = Reading::of(self.group);
+        let mut restore = self.group.start_command(&[
+            "restore",
+            "--rehearse",
+            "--yes",
+            "--unprotected",
+            &format!("--from={}", store.url()),
+            &format!("--store-credentials={}", keys.display()),
+            &format!("--old-dir={}", old.display()),
+            &format!("--dir={}", new.display()),
+        ])?;
+        let status = loop {
+            match restore.ended()? {
+                Some(status) => break status,
+                None => _ = restore.usage(),
+            }
+            thread::sleep(POLL);
+        };
+        ensure!(status.success(), "the restore failed; see logs/restore.log");
+        let usage = restore.usage();
+        println!(
+            "`restore` itself used {:.2?} of CPU, and {} MiB",
+            usage.cpu,
+            usage.peak_rss_bytes >> 20
+        );
+        Ok(began.until_now(self.group))
     }
 
     fn query<'s>(
@@ -303,40 +403,59 @@ impl Aged<'_> {
         start: Start,
         is_cold: bool,
     ) -> anyhow::Result<()> {
-        let (mut times, mut max_requests) = (Vec::new(), None);
-        let requests = || self.group.store.as_ref().map(|store| store.requests());
-        for &session in sessions.take(QUERIES) {
+        let until = (start == Start::From(0)).then_some(10);
+        self.repeat(&format!("query for {what}"), sessions, is_cold, |session| {
+            self.read(*session, start, until)
+        })
+    }
+
+    /// Follows the pages, and checks each report.
+    fn read(&self, session: SessionId, mut start: Start, until: Option<u64>) -> anyhow::Result<()> {
+        loop {
+            let query = api::ReportsQuery {
+                until,
+                ..start.into()
+            };
+            let page = self.servers[4].api.page(session, query)?;
+            let is_right =
+                |report: &api::Report| report.payload[..] == payload(session, report.seq);
+            let last = page
+                .reports
+                .last()
+                .filter(|_| page.reports.iter().all(is_right));
+            let next = last.context("a wrong answer")?.seq + 1;
+            if next >= until.unwrap_or(u64::MAX).min(page.end) {
+                return Ok(());
+            }
+            start = Start::From(next);
+        }
+    }
+
+    fn repeat<T>(
+        &self,
+        what: &str,
+        subjects: impl Iterator<Item = T>,
+        is_cold: bool,
+        ask: impl Fn(T) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut costs = Vec::new();
+        for subject in subjects.take(QUERIES) {
             for server in self.servers.iter().filter(|_| is_cold) {
                 uncache(&server.machine.locked().disk.data_dir().join("shards"))?;
             }
             // Or each would come at the same point of the servers' batch interval.
             thread::sleep(POLL.mul_f64(rand::random()));
-            let query = api::ReportsQuery {
-                until: (start == Start::From(0)).then_some(10),
-                ..start.into()
-            };
-            let (asked, requests_before) = (Instant::now(), requests());
-            let reports = self.servers[4].api.page(session, query)?.reports;
-            times.push(asked.elapsed());
-            max_requests = max_requests.max(
-                requests()
-                    .zip(requests_before)
-                    .map(|(after, before)| after - before),
-            );
-            let is_right =
-                |report: &api::Report| report.payload[..] == payload(session, report.seq);
-            ensure!(
-                !reports.is_empty() && reports.iter().all(is_right),
-                "wrong answer for {what}"
-            );
+            let began = Reading::of(self.group);
+            ask(subject).with_context(|| what.to_owned())?;
+            costs.push(began.until_now(self.group));
         }
-        let requests = max_requests
-            .map(|most| format!("; at most {most} requests to the store"))
-            .unwrap_or_default();
+        let times = costs.iter().map(|it| it.span.end - it.span.start);
         println!(
-            "query for {what}{}: {}{requests}",
+            "{what}{}: {}; the median took {}, and the most was {} requests to the store",
             if is_cold { ", page cache emptied" } else { "" },
-            spread(times)
+            spread(times.collect()),
+            Cost::median(&costs),
+            costs.iter().map(|it| it.requests).max().unwrap_or(0),
         );
         Ok(())
     }

@@ -21,6 +21,7 @@ const ETAG: &str = "\"none\"";
 #[serde(rename_all = "camelCase")]
 pub struct Options {
     prefix: Option<String>,
+    delimiter: Option<String>,
     uploads: Option<String>,
     upload_id: Option<u64>,
     pub part_number: Option<u32>,
@@ -54,7 +55,8 @@ impl Bucket {
         let done = || [(header::ETAG, ETAG)].into_response();
         match (method, parts) {
             (&Method::GET, _) if key.is_empty() => {
-                self.list(options.prefix.as_deref().unwrap_or_default())
+                let folder = options.prefix.as_deref().unwrap_or_default();
+                self.list(folder, options.delimiter.is_some())
             }
             (&Method::GET, _) => read(&object, headers),
             (&Method::HEAD, _) => Ok((
@@ -62,6 +64,16 @@ impl Bucket {
                 done(),
             )
                 .into_response()),
+            (&Method::PUT, None) if let Some(source) = headers.get("x-amz-copy-source") => {
+                let source = source.to_str().ok().and_then(|it| it.split_once('/'));
+                let (_bucket, key) = source.ok_or(ErrorKind::InvalidFilename)?;
+                let mut source = File::open(self.path(key)?)?;
+                self.put(&object, |file| io::copy(&mut source, file).map(drop))?;
+                Ok(
+                    format!("<CopyObjectResult><ETag>{ETAG}</ETag></CopyObjectResult>")
+                        .into_response(),
+                )
+            }
             (&Method::PUT, None) => self
                 .put(&object, |file| file.write_all(body))
                 .map(|()| done()),
@@ -124,13 +136,20 @@ impl Bucket {
     }
 
     /// Lists the objects directly in one folder, all on one page.
-    fn list(&self, folder: &str) -> io::Result<Response> {
+    fn list(&self, folder: &str, with_folders: bool) -> io::Result<Response> {
         let mut page = String::from("<ListBucketResult>");
         for entry in fs::read_dir(self.path(folder)?)
             .into_iter()
             .flatten()
             .flatten()
         {
+            if with_folders && has_an_object(&entry.path()) {
+                let name = entry.file_name();
+                page += &format!(
+                    "<CommonPrefixes><Prefix>{folder}{}/</Prefix></CommonPrefixes>",
+                    name.display()
+                );
+            }
             let Some(metadata) = entry.metadata().ok().filter(fs::Metadata::is_file) else {
                 continue;
             };
@@ -143,6 +162,12 @@ impl Bucket {
         }
         Ok((page + "</ListBucketResult>").into_response())
     }
+}
+
+/// S3 has no empty folders.
+fn has_an_object(folder: &Path) -> bool {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    (entries.map(|it| it.path())).any(|it| it.is_file() || has_an_object(&it))
 }
 
 fn read(object: &Path, headers: &HeaderMap) -> io::Result<Response> {

@@ -18,7 +18,7 @@ use std::{
 
 use axum::{
     Router,
-    body::Bytes,
+    body::{Bytes, HttpBody},
     extract::{DefaultBodyLimit, Query, State},
     http::{HeaderMap, Method, StatusCode, Uri, header::AUTHORIZATION},
     response::{IntoResponse, Response},
@@ -45,6 +45,7 @@ struct Shared {
     fails_after_a_part: AtomicBool,
     refuses_objects: AtomicBool,
     requests: AtomicU64,
+    bytes_served: AtomicU64,
 }
 
 impl S3Server {
@@ -60,6 +61,7 @@ impl S3Server {
             fails_after_a_part: false.into(),
             refuses_objects: false.into(),
             requests: 0.into(),
+            bytes_served: 0.into(),
         });
         let listener = TcpListener::bind((ip, 0))?;
         listener.set_nonblocking(true)?;
@@ -135,6 +137,10 @@ impl S3Server {
     pub fn requests(&self) -> u64 {
         self.shared.requests.load(Relaxed)
     }
+
+    pub fn bytes_served(&self) -> u64 {
+        self.shared.bytes_served.load(Relaxed)
+    }
 }
 
 async fn answer(
@@ -179,9 +185,12 @@ async fn answer(
     let work = move || {
         let path = uri.path().trim_start_matches('/');
         match path.split_once('/').unwrap_or((path, "")) {
-            (BUCKET, key) => shared
-                .bucket
-                .answer(&method, key, &options, &headers, &body),
+            (BUCKET, key) => {
+                let response = (shared.bucket).answer(&method, key, &options, &headers, &body)?;
+                let bytes = response.body().size_hint().lower();
+                shared.bytes_served.fetch_add(bytes, Relaxed);
+                Ok(response)
+            }
             _ => Err(io::ErrorKind::NotFound.into()),
         }
     };
