@@ -238,6 +238,45 @@ Below, a wait is the worst second's p99 in ms, and bold figures are worse than e
 - **The driver's lag** at p99 was 75 ms for 0.3.0 in `wan-backlog`, against 88 and 93, and 20 against 26 in `surge`. Elsewhere it was under 2.
 - **Not run:** the other `wan-*` workloads, `surge` at full length, an idle group alone on the machine, any of these with old firmware on new servers, and the other variants of `testing/failover`.
 
+## The cells that were missing
+
+**At peak with 10 s routes, new firmware missed every aim, and in two runs of three some failure cost seconds.** Old firmware with quick routes is as it was, and a graceful restart at peak meets its aim.
+
+These are of `244e1462`'s servers, by the same method, but for one thing. The peak had 26 of the 32 cores, and light drills had the other six. Our cores waited 3 to 14 s in all for the host's in each round. These are all the runs, and every one passed every check.
+
+| Peak, new firmware, 10 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Dies in silence | 6,521, 283, 283 | 6,717, 309, 307 | 6,554, 268, 270 |
+| Paused | 2,081, 276, 274 | 3,899, 307, 301 | 295, 309, 305 |
+| One site dark | 754, 360, 3,391 | 844, 416, 3,686 | 418, 523, 3,080 |
+| Two sites dark | 1,040, 606, 2,507 | 1,081, 766, 3,080 | 1,660, 2,745, 1,028 |
+| The driver's lag at p99; packets a report | 125, 3, 13 | 1.249, 1.098, 1.166 | |
+
+| Peak, old firmware | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Quick routes: dies in silence | 342, 344, 342 | 403, 403, 403 | 264, 248, 259 |
+| Paused | 218, 240, 212 | 408, 412, 406 | 274, 293, 276 |
+| Graceful restart | 119, 174, 109 | 162, 250, 165 | 183, 270, 182 |
+| One site dark | 791, 795, 803 | 840, 840, 848 | |
+| Two sites dark | 795, 803, 799 | 840, 852, 848 | |
+| 10 s routes: graceful restart | 111, 127, 136 | 201, 229, 237 | 215, 243, 255 |
+
+| Light, new firmware, 1 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Killed | 264, 266, 262 | 295, 297, 291 | 174, 176, 173 |
+| Paused | 261, 261, 262 | 279, 283, 281 | 217, 226, 217 |
+| Dies in silence | 261, 262, 262 | 281, 283, 281 | 219, 209, 207 |
+| Graceful restart | 99, 91, 91 | 137, 138, 134 | 158, 158, 154 |
+| Starved | 553, 569, 358 | 606, 590, 420 | 709, 668, 436 |
+| Dies beside a stalled disk | 223, 225, 213 | 270, 266, 248 | 281, 285, 261 |
+| One site dark | 293, 291, 291 | 299, 295, 299 | |
+| Two sites dark | 305, 303, 307 | 330, 330, 330 | |
+
+Calm was 96 at peak with old firmware, 104 to 114 with new, and 86 or 87 at light load.
+
+**Needless elections.** `starts-and-stops` ran twelve times for two minutes, four at once on six cores. Eleven runs held no election, and one held three, which is 3 in 24 group-minutes against an aim of one an hour.
+But sixty servers and four drivers nearly filled those cores: the drivers were 19 to 57 ms late at p99, and calm was 144 to 193. The count includes handovers, which a server that is short of CPU makes on purpose. So that was no calm group.
+
 ## The simulated tests do not hold the aims
 
 The bounds in `testing/simulation/tests/paths.rs` guard against a regression, and are all looser than the aims. That they pass says nothing of those.

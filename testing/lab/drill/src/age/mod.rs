@@ -107,11 +107,11 @@ impl Age {
             reports_an_hour: (self.reports).div_ceil(self.hours * u64::from(self.vehicles - 1)),
         };
 
-        aged.fill(&mut fleet, self.hours)?;
+        let sent = aged.fill(&mut fleet, self.hours)?;
         let stop = AtomicBool::new(false);
         let (phases, waits) = thread::scope(|scope| {
             let vehicles = scope.spawn(|| fleet.send_paced(&stop));
-            let phases = aged.try_everything(self.hours);
+            let phases = aged.try_everything(sent);
             stop.store(true, Ordering::Relaxed);
             (phases, vehicles.join().expect("a panic ends the run"))
         });
@@ -142,8 +142,8 @@ impl Age {
 }
 
 impl Aged<'_> {
-    /// The last hour is left unflushed, for a restart to replay.
-    fn fill(&self, fleet: &mut Fleet, hours: u64) -> anyhow::Result<()> {
+    /// The last hour is left unflushed, for a restart to replay. Returns how many reports each active vehicle has sent.
+    fn fill(&self, fleet: &mut Fleet, hours: u64) -> anyhow::Result<u64> {
         let (vehicles, reports_an_hour) = (self.sessions.len(), self.reports_an_hour);
         // A month's reports come in minutes.
         let lift_quota = || self.servers[0].api.set_quota(directory::Quota::UNLIMITED);
@@ -153,16 +153,15 @@ impl Aged<'_> {
         fleet.send_at_once(0..vehicles, reports_an_hour)?;
         let parked_extra = PARKED_REPORTS.saturating_sub(reports_an_hour);
         fleet.send_at_once(PARKED..PARKED + 1, parked_extra)?;
-        let (mut archived_segments, mut archived_flushes, mut hour) = (0, 0, 0);
+        let (mut archived_segments, mut archived_flushes, mut rounds) = (0, 0, 1);
         if self.group.store.is_some() {
-            hour = hours.saturating_sub(LOCAL_HOURS).max(1) - 1;
-            self.pass(fleet, hour)?;
+            rounds += self.fill_until(fleet, hours.saturating_sub(LOCAL_HOURS + 1))?;
             self.flush()?;
             (archived_segments, archived_flushes) = (self.archive_everything()?, self.flushes()?);
             fleet.send_at_once(PARKED + 1..vehicles, reports_an_hour)?;
-            hour += 1;
+            rounds += 1;
         }
-        self.pass(fleet, hours - 1 - hour)?;
+        rounds += self.fill_until(fleet, hours - 1)?;
         let segments = || {
             self.log_status()
                 .map_or(u64::MAX, |seen| seen.history.segments)
@@ -177,7 +176,7 @@ impl Aged<'_> {
         })?;
         println!(
             "{} reports of 8 B in {} flushes, compacted into {} segments, {} MiB a replica",
-            reports_an_hour * (hours * (vehicles as u64 - 1) + 1) + parked_extra,
+            reports_an_hour * (rounds * (vehicles as u64 - 1) + 1) + parked_extra,
             self.flushes()?,
             segments(),
             self.on_disk(self.servers[0])
@@ -185,11 +184,20 @@ impl Aged<'_> {
                 .history_bytes
                 >> 20,
         );
-        Ok(())
+        Ok(rounds * reports_an_hour)
     }
 
-    /// Ends an hour with a flush and sends the next, so many times. Two flushes that share an entry make one, so there
-    /// may be a few fewer.
+    /// Returns how many hours that took, which is a few more than it had flushes, since two that share an entry make one.
+    fn fill_until(&self, fleet: &mut Fleet, flushes: u64) -> anyhow::Result<u64> {
+        let mut hours = 0;
+        while let missing @ 1.. = flushes.saturating_sub(self.flushes()?) {
+            self.pass(fleet, missing)?;
+            hours += missing;
+        }
+        Ok(hours)
+    }
+
+    /// Ends an hour with a flush and sends the next, so many times.
     fn pass(&self, fleet: &mut Fleet, hours: u64) -> anyhow::Result<()> {
         let began = Instant::now();
         thread::scope(|scope| {
@@ -202,7 +210,7 @@ impl Aged<'_> {
                     flush.join().expect("a panic ends the run")?;
                 }
                 if hour % HOURS_IN_A_MONTH == 0 {
-                    eprintln!("day {} after {:.0?}", hour / 24, began.elapsed());
+                    eprintln!("{hour} of {hours} hours after {:.0?}", began.elapsed());
                 }
             }
             Ok(())
@@ -241,7 +249,7 @@ impl Aged<'_> {
             .segments)
     }
 
-    fn try_everything(&self, hours: u64) -> anyhow::Result<Vec<(&'static str, Cost)>> {
+    fn try_everything(&self, sent: u64) -> anyhow::Result<Vec<(&'static str, Cost)>> {
         let began = Reading::of(self.group);
         thread::sleep(Duration::from_secs(10));
         let mut phases = vec![("calm", began.until_now(self.group))];
@@ -294,11 +302,8 @@ impl Aged<'_> {
                 is_cold,
             )?;
         }
-        let in_a_month = self.reports_an_hour * hours.min(HOURS_IN_A_MONTH);
-        for (which, from) in [
-            ("first", 0),
-            ("last", self.reports_an_hour * hours - in_a_month),
-        ] {
+        let in_a_month = sent.min(self.reports_an_hour * HOURS_IN_A_MONTH);
+        for (which, from) in [("first", 0), ("last", sent - in_a_month)] {
             let what = format!("query for an active vehicle's {which} month, of {in_a_month}");
             self.repeat(&what, active(), false, |session| {
                 self.read(*session, Start::From(from), Some(from + in_a_month))
