@@ -224,8 +224,10 @@ impl Aged<'_> {
     }
 
     fn flushes(&self) -> anyhow::Result<u64> {
-        let replica = self.on_disk(self.servers[0]);
-        Ok(replica.context("server 1 has gone")?.flushes)
+        let replicas = self.servers[0].api.counters()?.storage.replicas;
+        // A replica is not listed before its first flush.
+        let replica = replicas.iter().find(|it| it.log == self.log());
+        Ok(replica.map_or(0, |it| it.flushes))
     }
 
     /// Stands in for the passing of days. Returns how many segments the shard has.
