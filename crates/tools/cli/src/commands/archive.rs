@@ -127,8 +127,8 @@ pub fn set(
         }
         _ => archive::credentials_in_environment().filter(|_| is_local),
     };
-    let Some(credentials) = credentials else {
-        return archiving::set(
+    let set = |group| {
+        archiving::set(
             group,
             paths,
             region,
@@ -136,20 +136,15 @@ pub fn set(
             after,
             (risks, leaving),
             consent,
-        );
+        )
+    };
+    let Some(credentials) = credentials else {
+        return set(group);
     };
     let plan = paths.read_plan()?;
     let before = paths.archive_credentials(&plan, region)?;
     paths.set_archive_credentials(&plan, region, Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.
-    archiving::set(
-        group,
-        paths,
-        region,
-        &location,
-        after,
-        (risks, leaving),
-        consent,
-    )
-    .inspect_err(|_| drop(paths.set_archive_credentials(&plan, region, before.as_deref())))
+    set(group)
+        .inspect_err(|_| drop(paths.set_archive_credentials(&plan, region, before.as_deref())))
 }
