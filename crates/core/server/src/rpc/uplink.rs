@@ -21,7 +21,7 @@ const MAX_STEP: f64 = 1.25;
 const IN_ORDER_BEYOND: Duration = BULK_LAG;
 /// If nothing is known to have left for this long, its peers may be dead.
 const STALLED_AFTER: Duration = Duration::from_millis(250);
-/// Lag that outlasts so many rounds at the least limit is no queue of our pages. A route may have grown longer.
+/// Lag that stays level for so many rounds at the least limit is no queue. A route may have grown longer.
 const ROUNDS_TO_DOUBT: usize = 12;
 /// By now, what the link has carried says nothing of what it can.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -35,8 +35,10 @@ pub(super) struct Uplink {
     /// Until then, the limit is one that has lately been put to use.
     proven_until: Duration,
     has_met_a_queue: bool,
-    /// The bytes that have been late though hardly any were queued, since any were last on time.
+    /// The bytes that have been late though hardly any were queued, since any were last on time or their lag moved.
     late_at_floor: usize,
+    /// The least and the greatest lag of each peer's receipts meanwhile.
+    lags_at_floor: BTreeMap<ServerId, (Duration, Duration)>,
     /// When bytes were last known to have left, or none were queued.
     moved_at: Duration,
     /// The least round trip to each peer. `None` until it has been timed.
@@ -64,6 +66,7 @@ impl Uplink {
             proven_until: Duration::ZERO,
             has_met_a_queue: false,
             late_at_floor: 0,
+            lags_at_floor: BTreeMap::new(),
             moved_at: Duration::ZERO,
             distances: BTreeMap::new(),
             has_doubted: false,
@@ -135,12 +138,26 @@ impl Uplink {
         }
         if carried > 0 {
             self.lag = round_trip - distance;
+            self.watch_for_a_queue(way.0);
             self.steer(way.1.target(), carried, queued, now);
         }
         if self.late_at_floor >= ROUNDS_TO_DOUBT * LEAST_BYTES {
             self.distances.values_mut().for_each(|it| *it = None);
             (self.late_at_floor, self.lag, self.has_doubted) = (0, Duration::ZERO, true);
         }
+    }
+
+    /// A longer route adds the same to each of a peer's round trips. Lag that moves is a queue, even if it is not of pages,
+    /// and distances that were timed behind it would let them add to it.
+    fn watch_for_a_queue(&mut self, peer: ServerId) {
+        let lag = self.lag;
+        let (least, most) = self.lags_at_floor.get(&peer).copied().unwrap_or((lag, lag));
+        let mut range = (least.min(lag), most.max(lag));
+        if self.late_at_floor == 0 || range.1 - range.0 > BULK_LAG {
+            self.lags_at_floor.clear();
+            (self.late_at_floor, range) = (0, (lag, lag));
+        }
+        self.lags_at_floor.insert(peer, range);
     }
 
     /// A round trip's receipts cover all that is `queued`, so between them they scale it to what would meet the target.
@@ -216,6 +233,23 @@ mod tests {
         assert_eq!(limits, [64, 256, 1024, 1024, 512, 4, 5, 6]);
         uplink.on_turn(now + IDLE_AFTER);
         assert_eq!(uplink.left(READS), FIRST_BYTES);
+    }
+
+    /// Bug 3622.
+    #[test]
+    fn level_lag_is_taken_for_longer_routes_and_lag_that_moves_is_not() {
+        let doubts_after = |lags: &[(Way, u32)]| {
+            let (mut uplink, mut now) = (probed(), START);
+            for &(way, times) in lags.iter().cycle().take(4 * ROUNDS_TO_DOUBT) {
+                let sent_at = now;
+                uplink.spend(way, 1, LEAST_BYTES, now);
+                now += DISTANCE + TARGET * times;
+                uplink.on_receipt(way, 1, sent_at, now);
+            }
+            uplink.has_doubted
+        };
+        assert!(doubts_after(&[(A, 2), (B, 5)]));
+        assert!(!doubts_after(&[(A, 2), (B, 3), (A, 4), (B, 5)]));
     }
 
     #[test]
