@@ -82,4 +82,4 @@ Two cases are now [stated limits](../docs/limits.md#slow-links-and-disks), and e
 - **A longer route kept the budget at its floor,** on 3 runs of 40. The budget had doubted its distances, but a peer that was first sent a page afterwards got its distance from an old probe.
   Its receipts then showed a lag of 185 ms for ever, while others' kept the doubt from coming again. No probe is now trusted after a doubt, and 60 seeds of 60 pass. We first blamed each flow's slow rebasing, and a quicker one did not help.
 - **A flood of small answers made reports wait 1.05 s** on one seed of 45, where the rest had 0.40 to 0.66 and the test allows 1. There was no election. The leader sent a fifth more than its link carries, for a second and a half.
-  **We did not find why, and have not fixed it.** That seed now passes only because the first change above moved its timing.
+  That seed then passed only because the first change above moved its timing. [Bug 3622](bug-3622-a-queue-passed-for-a-longer-route.md) has the cause and the fix.
