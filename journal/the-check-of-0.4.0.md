@@ -11,6 +11,37 @@ It used a release build of 244e1462, with every server its own process. The mach
 | [3720](bug-3720-replays-take-a-vehicles-turn.md) | In an overload that lasts, replays can keep a vehicle from its turn | Open |
 | [3722](bug-3722-a-childs-lost-span-begins-in-1970.md) | A child shard's lost span is said to begin in 1970 | Open |
 
+No run lost an acknowledged report, saved one twice, repeated a nonce, or gave a short answer.
+
+**One failure is unexplained.** In the first whole check, the spot check of P237 stopped because two of its five servers did not answer for 120 s after a `recover`. Their logs went with the group's folder.
+It did not recur in 14 more runs of that check, nor in 324 more recoveries, most of them on crowded cores. It may be a crash. A spot check that times out now prints each server's exit code and the end of its log.
+
+## What ran
+
+| Run | Result |
+|---|---|
+| 37201 `copies aimed light links` | **Bug 3721** |
+| 37202 `copies aimed --upgrade` | Held |
+| 37205 `xdp junk copies aimed settings access` | Held |
+| 37206 `overload copies settings tails --restore archive` | Held |
+| 37207 `xdp junk overload copies light aimed settings access` | Held |
+| 37203, 37204 | Stopped, for mistakes in the recorder's new options |
+| The whole check, with seed 3721000 | 113 of 123 trials passed. Four runs and a scenario met bug 3722 and the judges' mistakes below. One is the failure above, and four could not be set up |
+| The whole check, with seed 66391767 and the judges corrected | 120 of 124 trials passed, with all ten runs. One lacked a variable, and passed once it had it. Three reproductions test fixes that came after 244e1462, and passed on a debug build of 797c70dc |
+| 61619608 `xdp junk copies aimed settings access` and 61619609 `overload copies junk`, on that debug build | Held |
+| 47652282 `blackouts copies` and 47652279 `disks stale --sink` | Held. The second whole check had drawn no blackout, so those now have a run of their own |
+
+The second whole check took 17 minutes, and 111 minutes of CPU. Its runs had 341,389 acks of saved reports, 74,103 queries, 302 elections, 14,079 relayed appends and 141 wakes of light voters.
+
+Of the 522 promises, 258 have trials and no known bug, 14 are broken by known issues or limits, and 250 are unchecked. Most of the unchecked are details of one guide, and were carried over without being compared with today's wording.
+
+## The three changes that only their authors had tested
+
+- **Elections, with three copies at once.** Vehicles sent three copies 21,009 times in the second check, in runs that also chased leaders. No rule was broken. No time was judged.
+- **Overloads.** A preloaded library makes each turn of a server's loop take 110 ms. Its run had 685 refusals for a second or more, and every answer was right. The ration's floor of 100 queries a second was not measured.
+  Our first attempts never began turns, and we took that for a bug. A loop that slow dozes through every other turn, so its refusals are 220 ms apart, which counts as a lull. So a server whose host slows it that much may keep to the older rule, and refuse every other packet.
+- **AF_XDP.** Each server had a veth with one to three queues, and was killed, paused and rebooted on it. At least 98,354 datagrams came that way in the second check, and no start fell back to the socket. No altered packet got an ack. IPv6, a router in front, and a real card were not tried.
+
 ## The judge of commands
 
 [An earlier check](promises-with-light-voters-and-a-relay.md) left a patch that excuses one answer. A restore had lost a command, the vehicle's result was then saved with no sender, and the sender's `status` said `no_such_command`.
@@ -30,3 +61,11 @@ Run 3721003 met the same case with `abandon`, which is excused too. `cancel` is 
 | 3721001 | Nothing: it missed a forgery | With 7 s of retention, the reports that the forgery called gone could have expired | The forgery takes a report that cannot have |
 
 The first two have new forgeries, which must be caught. None of these changes has had a second reader.
+
+## The list before this check
+
+The list used to give each promise's result at 1383acf2, with the fixes of bugs 790 and 791: 242 held, 50 had only the project's own tests, 8 were broken and 188 were not checked. [That check](the-last-check.md) says what was run.
+Every scenario and spot check was repeated at 72d4592c. All held but `lost_fresh`, which stalled as in bug 813, and `autosplit`, whose vehicles were starved of CPU.
+
+Some promises had held only in a trial that was made once and not kept, as P205, P227, P228, P244 to P247, P250, P366, P367, P381, P383, P385, P395, P414 and P415 did. They now count as unchecked, since nothing repeats them.
+The list at 244e1462 has each one's result.

@@ -19,11 +19,17 @@ WAIT_S = 120
 groups = []
 
 
+def last_words(group):
+    """Whether each server has exited, and the end of its log, which goes with the group's folder."""
+    log_of = lambda server: open(f"{group.root}/server{server}.log", errors="replace").read()[-1500:]
+    return "".join(f"server {n}, exit {it.poll()}:\n{log_of(n)}" for n, it in group.servers.items())
+
+
 def eventually(what, is_so):
     deadline = time.monotonic() + WAIT_S
     while not is_so():
         assert time.monotonic() < deadline, f"not within {WAIT_S} s: {what}\n" + "".join(
-            it.run("status").stdout for it in groups
+            it.run("status").stdout + last_words(it) for it in groups
         )
         time.sleep(0.5)
 

@@ -19,6 +19,7 @@ from readers import Feed, Reader, Refused
 FIRST_MARK = 10**12
 LIFE_S, TRIED_BEYOND_S = 8, 5
 numbers = itertools.count()
+endings = itertools.cycle(["its issuer is revoked", "expires", "expires, from an issuer"])
 
 
 def jobs(stage: Any) -> list[tuple[Callable[[Random], None], float]]:
@@ -111,10 +112,7 @@ def status_of(reader: Reader, van: dict, **ask: int) -> int:
 
 def lend_a_credential(stage: Any, dice: Random) -> None:
     """It is used before and after it ends, on connections that stay open and on new ones."""
-    how, name = (
-        dice.choice(["expires", "expires, from an issuer", "its issuer is revoked"]),
-        f"guest{next(numbers)}",
-    )
+    how, name = next(endings), f"guest{next(numbers)}"
     issuer = [] if how == "expires" else ["--issuer", f"{stage.g.dir}/{issue(stage, 'issuer', f'sso{name}')}"]
     ends = int(now()) + (LIFE_S if "expires" in how else 3600)
     folder = issue(stage, "reader", name, *issuer, "--expires", time.strftime("%FT%TZ", time.gmtime(ends)))
