@@ -44,7 +44,7 @@ The third row says little: the machine was full, the driver was 0.7 to 4 s late,
 
 - **The thread takes 4 to 13% of a core off the loop,** about a sixth of its work. It saves no CPU.
 - **Without offload the loop is not the ceiling of four cores.** It never ran for over 69% of the time. Sending acks took one and a half cores, which one sender could not have given.
-- **The step to 200,000 collapsed each time,** though two runs went on to hold 300,000. Readers and senders did twice the work that its reports need, so we take it for retries. We did not find what began it, or whether 0.3.0 does the same.
+- **The step to 200,000 collapsed each time,** though two runs went on to hold 300,000. Readers and senders did twice the work that its reports need, so we take it for retries. [They were early copies](why-the-ceiling-collapsed.md).
 
 ## The profile beside the roofline
 

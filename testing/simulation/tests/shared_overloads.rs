@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use directory::{LogId, ServerId};
 use server::{Dropped, Resource};
+use vehicle::{Paths, Ports};
 use wrenfield_simulation::{Capacity, Fault, Prices, Shape, World};
 
 /// A refusal is sent as an ack is, and a query takes as much as two and a half reports.
@@ -318,4 +319,43 @@ fn servers_that_run_out_of_cores_do_not_pile_their_leads_on_the_last_to_do_so() 
         assert_eq!(leads(&world), before, "after {second} s");
     }
     assert!(world.count(|it| it.dropped.get(&Dropped::Busy).copied().unwrap_or(0)) > 0);
+}
+
+/// Five servers that reports keep three fifths busy all stall for 150 ms. Gives the worst second's p99.
+fn wait_after_a_stall(paths: Paths) -> Duration {
+    const VEHICLES: usize = 3000;
+    let shape = Shape {
+        periods_ms: &[1000],
+        ..Shape::calm(5, 1, VEHICLES)
+    };
+    let mut world = reporting(1, shape);
+    limit(&mut world, 1000);
+    (0..VEHICLES).for_each(|it| world.set_paths(it, paths));
+    world.run_for(seconds(4));
+
+    let (began, servers) = (world.now(), world.servers());
+    (servers.iter()).for_each(|it| world.inflict(Fault::Pause(*it)));
+    world.run_for(Duration::from_millis(150));
+    (servers.iter()).for_each(|it| world.inflict(Fault::Resume(*it)));
+    let span = Span::of(&mut world, 8, 0);
+    world.is_reporting = false;
+    world.run_until_acked(seconds(60));
+    let waits = world.p99_by_second(began);
+    println!("{span:.0?} {waits:.0?}");
+    waits.into_iter().max().unwrap()
+}
+
+/// Simulated ports share an address, so a receiver drops these copies as it does real ones (bug 3681).
+#[test]
+fn a_short_stall_stays_short_if_copies_go_to_one_address_or_none_is_sent() {
+    for paths in [Paths::new(1, Ports::Several), Paths::AS_IN_0_3] {
+        assert!(wait_after_a_stall(paths) <= Duration::from_millis(500));
+    }
+}
+
+#[test]
+#[should_panic(expected = "copies prolonged the stall")]
+fn known_issue_3682_a_short_stall_stays_short_if_copies_go_to_further_addresses() {
+    let wait = wait_after_a_stall(Paths::new(4, Ports::Several));
+    assert!(wait <= seconds(1), "copies prolonged the stall to {wait:?}");
 }

@@ -1,5 +1,7 @@
 //! A receiver between one vehicle and a leader that is only a sequence number.
 
+use std::net::SocketAddr;
+
 use wire::{Epoch, Generation, Position, Secret, SessionId, Tag};
 
 use super::{pending::ToAnswer, *};
@@ -41,14 +43,28 @@ impl Rig {
         }
     }
 
-    /// A short packet that unpacks to a full one, a millisecond after the last. It is judged at once.
-    fn send(&mut self, first: u64) {
-        self.packets_sent += 1;
-        let now = Now {
+    fn now(&self) -> Now {
+        Now {
             monotonic: Duration::from_millis(self.packets_sent),
             group: None,
-        };
-        let (mut runs, address) = (Vec::new(), ([127, 0, 0, 1], 1).into());
+        }
+    }
+
+    /// The packet is judged at once.
+    fn send(&mut self, first: u64) {
+        self.receive(first, 0, ([127, 0, 0, 1], 1).into()).unwrap();
+        self.judge_all();
+    }
+
+    /// A short packet that unpacks to a full one, a millisecond after the last.
+    fn receive(
+        &mut self,
+        first: u64,
+        packet_number: u16,
+        address: SocketAddr,
+    ) -> Result<(), Dropped> {
+        self.packets_sent += 1;
+        let (now, mut runs) = (self.now(), Vec::new());
         let report = (wire::Making::default(), &b"parked"[..]);
         Run::append_made([report; REPORTS as usize].into_iter(), &mut runs);
         let opened = OpenedPacket {
@@ -58,7 +74,7 @@ impl Rig {
                 first: ShortSeq(first as u16),
                 epoch: self.key.1,
                 ack_key: Secret::new([0; _]),
-                packet_number: 0,
+                packet_number,
                 tag: Tag((u128::from(self.packets_sent) * (1 << 64 | 1)).to_le_bytes()),
                 reports: REPORTS,
                 bytes: RADIO_BYTES as u16,
@@ -81,9 +97,13 @@ impl Rig {
         };
         let (mut replies, mut counters) = (Replies::default(), Counters::default());
         let out = &mut Output::new(&mut replies, &mut counters);
-        (self.receiver)
-            .on_packet(now, path, opened, &runs, &mut Shedder::default(), out)
-            .unwrap();
+        (self.receiver).on_packet(now, path, opened, &runs, &mut Shedder::default(), out)
+    }
+
+    fn judge_all(&mut self) {
+        let (now, mut replies, mut counters) =
+            (self.now(), Replies::default(), Counters::default());
+        let out = &mut Output::new(&mut replies, &mut counters);
         let all = Destinations {
             near: true,
             far: true,
@@ -118,6 +138,26 @@ impl Rig {
             commit: postcard::from_bytes(&[]).unwrap(),
         }
     }
+}
+
+/// Bug 3681.
+#[test]
+fn early_copies_by_other_ports_are_dropped_only_while_their_original_is_on_its_way() {
+    let is_served = |packet_number, ip, is_judged| {
+        let mut rig = Rig::new(Ok(1));
+        rig.receive(1, u16::MAX, ([127, 0, 0, 1], 1).into())
+            .unwrap();
+        if is_judged {
+            rig.judge_all();
+        }
+        let copy = rig.receive(1, packet_number, ([127, 0, 0, ip], 2).into());
+        copy.is_ok()
+    };
+
+    assert_eq!([0, 1, 2].map(|it| is_served(it, 1, false)), [false; 3]);
+    assert!(is_served(3, 1, false), "a later retry, beside a replay");
+    assert!(is_served(0, 2, false), "the vehicle has moved");
+    assert!(is_served(0, 1, true), "the first port gets no acks");
 }
 
 /// Bug 3023.

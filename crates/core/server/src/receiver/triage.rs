@@ -1,6 +1,6 @@
 //! What to do with a packet, given what else its session has lately sent to this server.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use wire::ShardId;
 
@@ -14,6 +14,9 @@ use crate::{
     ReturnPath,
     overload::{Claim, Class, MAX_FRESH_BYTES, MAX_FRESH_WAIT, Shedder},
 };
+
+/// By how many packets a vehicle's early copies follow their original. A replay can shadow no later retry than these.
+const EARLY_COPIES: RangeInclusive<u16> = 1..=3;
 
 pub(super) enum Triage {
     Forward(Rank),
@@ -53,9 +56,16 @@ pub(super) fn triage(
                 continue;
             }
             let overlap = other.packet.overlap(packet);
-            // From another address its ack would go astray, and an attacker's copy could silence the vehicle.
+            // From another address its ack would go astray, and an attacker's copy could silence the vehicle. But an early
+            // copy changes only the port, and if each were served in full, one late moment could fill the server (bug 3681).
+            let is_an_early_copy = other.slot.path.vehicle.ip() == path.vehicle.ip()
+                && EARLY_COPIES.contains(
+                    &packet
+                        .packet_number
+                        .wrapping_sub(other.packet.packet_number),
+                );
             if overlap > 0
-                && other.slot.path.vehicle == path.vehicle
+                && (other.slot.path.vehicle == path.vehicle || is_an_early_copy)
                 && (!other.is_waiting || lanes.expects(other.slot.place))
             {
                 let before = packet.first.0.wrapping_sub(other.packet.first.0) as u8;
