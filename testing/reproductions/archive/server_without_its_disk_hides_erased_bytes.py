@@ -24,7 +24,7 @@ done = say(g, "erase", "van", "--now", "--yes", timeout=60)
 left = [it.name for it in Path(disk).rglob("*") if it.is_file() and secret[0].encode() in it.read_bytes()]
 if done.returncode:
     assert "a former disk of server 5" in done.stderr, done
-    g.must("declare-wiped", 5)
+    assert "former disk of server 5" in (said := g.must("declare-wiped", 5)), said
     g.must("erase", "van", "--now", "--yes", timeout=120)
 verdict(
     not done.returncode and left,

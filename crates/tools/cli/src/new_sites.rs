@@ -221,7 +221,7 @@ fn publish(
     // The record here may be old, and one server may be lying, so each server that any of them names is counted.
     let mut servers = authority.plan().members_in_service()?;
     repeat(
-        "it needs over two thirds of the servers to be running, and all that hold one of the region's earlier shards",
+        "it needs over two thirds of the servers to be running, and all that hold one of the region's earlier shards; start or `remove` those that `wrenfield status` names",
         || {
             let answers = group.at_each(&servers, |it| {
                 Client::directory(&it.with_timeout(PROBE_TIMEOUT))

@@ -71,7 +71,12 @@ impl DeclareWiped {
         }
         for leftover in wiped {
             group.finish(|server| server.declare_wiped(&leftover))?;
-            println!("{leftover} now counts as wiped");
+            match leftover {
+                Leftover::Server(id) if !directory.layout.removed.contains(&id) => {
+                    println!("each former disk of server {id} now counts as wiped")
+                }
+                _ => println!("{leftover} now counts as wiped"),
+            }
         }
         Ok(())
     }
