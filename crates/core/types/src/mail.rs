@@ -119,6 +119,8 @@ pub type Counts = BTreeMap<State, u64>;
 /// What one shard knows of one command.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardCounts {
+    /// The shard's own.
+    pub bucket: Option<Bucket>,
     /// Of those that its mailboxes have.
     pub kept: Counts,
     /// Of those that a sender sent, and that the shard of a bucket forgot. Both children of a shard have its counts.
@@ -146,12 +148,36 @@ pub struct CommandTotals {
 }
 
 impl ShardCounts {
+    /// No forgotten letter is held. So counts of those use that state for the date when they were begun again, because
+    /// their id had been signed anew after it expired. See journal/bug-3750-totals-counted-a-van-twice.md.
+    pub const BEGUN_AGAIN: State = State::Held;
+    /// Likewise for when the first of them expires, if they differ. It is inverted, so that it only rises.
+    pub const FIRST_EXPIRY: State = State::Offered;
+
+    /// Whether it has pushed out those counts of an ancestor's. It may since have been given their command again.
+    fn has_dropped(&self, key @ (_, above): &(String, Bucket)) -> bool {
+        let is_below = |it: Bucket| {
+            above.depth < it.depth && above.contains(SessionId::new(it.prefix, it.low_bits.into()))
+        };
+        self.bucket.is_some_and(is_below) && self.forgotten.iter().all(|it| it.0 != *key)
+    }
+
     /// The counts for the whole fleet, given those of all its open shards.
     pub fn sum(shards: &[Self]) -> CommandTotals {
         let (mut states, mut seen) = (Counts::new(), std::collections::HashSet::new());
-        let forgotten = shards.iter().flat_map(|it| &it.forgotten);
-        let forgotten = forgotten.filter(|it| seen.insert(&it.0)).map(|it| &it.1);
-        for (&state, &count) in (shards.iter().map(|it| &it.kept).chain(forgotten)).flatten() {
+        let mut forgotten = Vec::from_iter(shards.iter().flat_map(|it| &it.forgotten));
+        // One child may have begun its parent's counts again, and the other not.
+        forgotten.sort_by_key(|it| std::cmp::Reverse(it.1.get(&Self::BEGUN_AGAIN)));
+        forgotten.retain(|it| seen.insert(&it.0));
+        let is_whole = |(key, counts): &&(_, Counts)| {
+            !counts.contains_key(&Self::BEGUN_AGAIN) && !shards.iter().any(|it| it.has_dropped(key))
+        };
+        let has_left_any_out = !forgotten.iter().all(is_whole);
+        forgotten.retain(|(key, _)| !shards.iter().any(|it| it.has_dropped(key)));
+        let forgotten = forgotten.iter().flat_map(|it| &it.1);
+        let forgotten =
+            forgotten.filter(|it| ![Self::BEGUN_AGAIN, Self::FIRST_EXPIRY].contains(it.0));
+        for (&state, &count) in shards.iter().flat_map(|it| &it.kept).chain(forgotten) {
             let sum = states.entry(state).or_default();
             *sum = sum.saturating_add(count);
         }
@@ -168,7 +194,7 @@ impl ShardCounts {
                 || it.uncounted_until.iter().any(may_be_its)
                     && it.none_forgotten_at.is_none_or(|now| expires <= now)
         };
-        let at_least = shards.iter().any(may_be_short);
+        let at_least = has_left_any_out || shards.iter().any(may_be_short);
         CommandTotals { states, at_least }
     }
 }
@@ -593,4 +619,28 @@ pub struct Totals {
     pub held: u64,
     /// What they count for against the shard's limit, with those that have ended.
     pub bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parents_counts_are_left_out_once_either_child_has_dropped_them() {
+        let parent = Bucket::whole(wire::Prefix(0));
+        let mut children = parent.halves().unwrap().map(|bucket| ShardCounts {
+            bucket: Some(bucket),
+            kept: [(State::Queued, 5)].into(),
+            forgotten: vec![(("updates".into(), parent), [(State::Done, 9)].into())],
+            ..ShardCounts::default()
+        });
+        let totals = |children: &[ShardCounts]| {
+            let CommandTotals { states, at_least } = ShardCounts::sum(children);
+            (states.values().sum::<u64>(), at_least)
+        };
+        assert_eq!(totals(&children), (19, false));
+
+        children[1].forgotten.clear();
+        assert_eq!(totals(&children), (10, true));
+    }
 }

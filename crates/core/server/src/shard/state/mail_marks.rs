@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use directory::Bucket;
 use keys::WallTime;
 use serde::{Deserialize, Serialize};
-use types::mail::{Counts, State};
+use types::mail::{Counts, ShardCounts, State};
 use wire::{CommandId, Prefix};
 
 /// Each page of a split has them all, which is about 120 kB.
@@ -49,6 +49,16 @@ impl Tally {
 
     pub fn is_from_the_start(&self) -> bool {
         self.counts.contains_key(&Self::FROM_THE_START.0)
+    }
+
+    /// See [`ShardCounts::BEGUN_AGAIN`].
+    pub fn begun_again(&self) -> Option<WallTime> {
+        (self.counts.get(&ShardCounts::BEGUN_AGAIN)).map(|it| WallTime(*it))
+    }
+
+    /// See [`ShardCounts::FIRST_EXPIRY`].
+    pub fn first_expiry(&self) -> WallTime {
+        (self.counts.get(&ShardCounts::FIRST_EXPIRY)).map_or(self.expires, |it| WallTime(!*it))
     }
 
     fn of_the_uncounted(sender: &str, expires: WallTime) -> Self {
@@ -190,10 +200,15 @@ impl Marks {
         }
     }
 
-    /// Counts only rise, so one that comes twice or late changes nothing.
+    /// Counts only rise until they are begun again, so one that comes twice or late changes nothing.
     fn add_tally(&mut self, id: CommandId, theirs: &Tally) {
         let all = self.tallies.entry(id).or_default();
         if let Some(ours) = (all.iter_mut()).find(|it| it.is_of(&theirs.sender, theirs.bucket)) {
+            if theirs.begun_again() < ours.begun_again() {
+                return;
+            } else if theirs.begun_again() > ours.begun_again() {
+                *ours = theirs.clone();
+            }
             for (&state, &count) in &theirs.counts {
                 let ours = ours.counts.entry(state).or_default();
                 *ours = count.max(*ours);

@@ -34,7 +34,7 @@ impl Leader {
         view: &LeaderView<'_>,
         directory: &Directory,
     ) -> Option<Reply> {
-        let Stage::Open { .. } = self.stage else {
+        let Stage::Open { bucket, .. } = self.stage else {
             return None;
         };
         let is_wanted = |sender: &str| only_from.is_none_or(|it| it == sender);
@@ -48,6 +48,7 @@ impl Leader {
                 dates.push((heading.issued, heading.expires));
             }
         }
+        counts.bucket = Some(bucket);
         let mut counted = BTreeSet::new();
         for it in (boxes.marks.tallies_of(id).iter()).filter(|it| is_wanted(&it.sender)) {
             (counts.forgotten).push(((it.sender.clone(), it.bucket), it.counts.clone()));
@@ -108,6 +109,26 @@ impl Leader {
         }
     }
 
+    /// Empties the tallies of an id that has just been accepted again though it had expired, since they may count the very
+    /// vehicles that now have it. Nothing says which those are.
+    fn begin_tallies_again(&mut self, heading: &Heading, view: &LeaderView<'_>) {
+        let all = self.mail.boxes.marks.tallies_of(heading.id).iter();
+        let expired =
+            all.filter(|it| it.sender == heading.sender.name && it.first_expiry() <= view.date);
+        let emptied = Vec::from_iter(expired.map(|it| {
+            let after_the_last = it.begun_again().map_or(0, |it| it.0.saturating_add(1));
+            let date = view.date.0.max(after_the_last);
+            Tally {
+                expires: heading.expires,
+                counts: Counts::from([(ShardCounts::BEGUN_AGAIN, date)]),
+                ..it.clone()
+            }
+        }));
+        for tally in emptied {
+            self.change_mail(Change::Mark(Marks::of_a_tally(heading.id, tally)), view);
+        }
+    }
+
     /// Begins the tally of a command that has just been accepted, if that has made it a rollout.
     pub(super) fn begin_tally(
         &mut self,
@@ -115,6 +136,7 @@ impl Leader {
         view: &LeaderView<'_>,
         directory: &Directory,
     ) {
+        self.begin_tallies_again(heading, view);
         let (boxes, id, sender) = (&self.mail.boxes, heading.id, &heading.sender.name);
         if self.ledger.version >= GroupVersion::V4
             && let Stage::Open { bucket, .. } = self.stage
@@ -152,14 +174,28 @@ impl Leader {
             let mark = || Change::Mark(Marks::of_the_uncounted(sender, heading.expires));
             return (!is_noted).then(mark);
         }
+        // Its vehicle can now be given the later copy, and the totals are only lower bounds already.
+        let is_outdated =
+            |it: &Tally| it.sender == *sender && it.begun_again() >= Some(heading.expires);
+        if all.iter().any(is_outdated) {
+            return None;
+        }
         let state = letter.progress.outward_state();
         let ours = all.iter().find(|it| it.is_of(sender, bucket));
         let so_far = ours.and_then(|it| it.counts.get(&state).copied());
+        let mut counts = Counts::from([(state, so_far.unwrap_or(0) + 1)]);
+        if let Some(ours) = ours {
+            counts.extend((ours.begun_again()).map(|it| (ShardCounts::BEGUN_AGAIN, it.0)));
+            if ours.expires != heading.expires {
+                let first = ours.first_expiry().min(heading.expires);
+                counts.insert(ShardCounts::FIRST_EXPIRY, !first.0);
+            }
+        }
         let tally = Tally {
             sender: sender.clone(),
             bucket,
             expires: heading.expires,
-            counts: Counts::from([(state, so_far.unwrap_or(0) + 1)]),
+            counts,
         };
         Some(Change::Mark(Marks::of_a_tally(heading.id, tally)))
     }
