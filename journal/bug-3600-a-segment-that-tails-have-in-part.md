@@ -10,6 +10,8 @@ By reading, two more cases end in the same way:
 - A shard that has lost all five replicas begins again with one lost flush. That has what its backup had not flushed, and also [stands for all that came later](bug-188-a-given-up-shard-salvaged-what-it-never-counted.md).
 - A tail that was sent after an erasure which the survivors had not heard of is not taken.
 
+[A second look](a-second-look-at-salvage-roots-and-totals.md) found a third on real servers. If the store leaves one of a segment's tails out of its listings while a purge runs, the purge deletes the others.
+
 A restore splits such a segment where the tails end, which gives later flushes other numbers. A running log cannot do that. Sending a tail at every flush would shorten the four minutes to seconds, for one more tail and backup a flush.
 
 **Test.** `known_issue_3600_…` in the simulation, which is expected to fail.
