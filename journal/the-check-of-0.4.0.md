@@ -30,10 +30,11 @@ It did not recur in 14 more runs of that check, nor in 324 more recoveries, most
 | The whole check, with seed 66391767 and the judges corrected | 120 of 124 trials passed, with all ten runs. One lacked a variable, and passed once it had it. Three reproductions test fixes that came after 244e1462, and passed on a debug build of 797c70dc |
 | 61619608 `xdp junk copies aimed settings access` and 61619609 `overload copies junk`, on that debug build | Held |
 | 47652282 `blackouts copies` and 47652279 `disks stale --sink` | Held. The second whole check had drawn no blackout, so those now have a run of their own |
+| `restore_loses_a_day_of_reports.py`, which was added for tails with their default settings | Held |
 
 The second whole check took 17 minutes, and 111 minutes of CPU. Its runs had 341,389 acks of saved reports, 74,103 queries, 302 elections, 14,079 relayed appends and 141 wakes of light voters.
 
-Of the 522 promises, 258 have trials and no known bug, 14 are broken by known issues or limits, and 250 are unchecked. Most of the unchecked are details of one guide, and were carried over without being compared with today's wording.
+Of the 522 promises, 258 have trials and no known bug, 15 are broken by known issues or limits, and 249 are unchecked. Most of the unchecked are details of one guide, and were carried over without being compared with today's wording.
 
 ## The three changes that only their authors had tested
 
