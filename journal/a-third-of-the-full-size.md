@@ -79,3 +79,8 @@ Every report was acknowledged, and no query failed for want of descriptors. The 
 - The busiest site's servers need 200,000 reports a second. The most that one saved over a phase was 129,000.
 
 The whole target was not run, since a third of it does not pass. The next things to try are flushes that touch no fresh pages, checkpoints that follow what has changed, and AF_XDP for the replies.
+
+## With leads that stay, and with and without early copies
+
+Two causes of that run's collapse have since been found: [leads piled up](bug-3680-leads-piled-on-the-last-servers-to-fill.md), which is fixed, and [early copies multiplied each late moment](bug-3682-early-copies-prolong-a-stall.md).
+One machine cannot offer that load, so two questions are left for the same ten servers. Does the third pass now? And how much of what it still misses is due to the copies? The same workload with 0.3.0's firmware and routes of 0.3 s tells that, and is itself one of the aims.
