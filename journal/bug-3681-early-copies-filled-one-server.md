@@ -11,3 +11,6 @@ The simulation gives all of a vehicle's ports one address. So it has always drop
 Once the original has been answered, a copy is served, so a port that gets no acks is still stepped round. If the first port dies while its packet waits for a slow commit, the vehicle now needs its timeout.
 
 `early_copies_by_other_ports_are_dropped_only_while_their_original_is_on_its_way` failed without it.
+
+On real processes, 3,000 reports a second went to one server whose four peers were paused for 150 ms, eight times. Before, it sent 4,377 more acks than it saved reports. With the fix it sent 902 more, and dropped 2,440 copies.
+Those are one run each on a busy machine, of a release build and then a development one. **The ceiling itself has not been run with the fix.** A dropped copy must still be read and opened.

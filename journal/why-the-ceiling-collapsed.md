@@ -54,6 +54,19 @@ With no radio, a vehicle copies after a few tens of milliseconds. We did not fin
 - **New pages.** Flushes already reuse their buffers, and the allocator keeps freed memory for a minute. These machines [fetch each page from their host](when-the-cores-run-out.md#new-memory-is-dear-on-these-vms) on first use, and every new piece adds to the page cache. Our profile does not part those pages from the heap's.
   To keep parity and inputs out of that cache would spare a short run two thirds of those pages, by arithmetic. But a compaction would then read them from the disk, so we did not build it.
 
+## `surge`'s backlog
+
+It had taken [17.5 s against 0.3.0's 11.0](failures-measured.md#two-dark-sites-again-and-the-other-workloads), after two failures. We ran its backlog alone, once for each row, with each release's own firmware. The vehicles returned at 13 s.
+
+| Servers | Thousands saved a second, from 24 to 26 s; from 26 to 28 | The most datagrams a second | The worst second's p99 |
+|---|---|---|---|
+| 0.3.0 | 1,116; 675 | 542,000 | 371 ms |
+| `244e1462` | 610; 410 | 1,173,000 | 322 ms |
+| With batches that stay short | 1,424; 371 | 1,043,000 | 1,368 ms |
+
+Fresh reports are 409,000 a second, so the newer release finished first, though the host was shorter of cores in 0.3.0's run. **So the backlog alone is no slower, and the miss is not explained.** It may need the failures before it.
+The newer release's servers read twice the datagrams, which fits bug 3682. `wan-steady-loss` was not traced.
+
 ## An idle server
 
-The audit log's thread woke ten times a second, which was 4% of an idle server's CPU on a busy machine. It now sleeps until a line comes. The loop wakes 3 to 8% more often than 0.3.0's, and its profile is flat.
+The audit log's thread woke ten times a second, which was 4% of an idle server's CPU on a busy machine. It now sleeps until a line comes. The loop wakes 3 to 8% more often than 0.3.0's, and its profile is flat. We did not time it again, and expect it still to cost more than 0.3.0.
