@@ -18,3 +18,4 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `8c2eb582` | 32 cores, with other work beside it | 27 | 1,290, 6, 30 | Two storms met [bug 3580](bug-3580-a-backup-landed-without-its-base.md). In a third, `status` counted a stopping server towards the disks that may be lost. A list used up small queries' ration. Two tests of links [ran out of margin](one-budget-for-a-link.md#three-margins-that-later-changes-used-up). Two scripts assumed the old number of descriptors, and the old place of an admin's log lines |
 | `daa3f483`, with the next commit's one changed script | 32 cores, with most builds done beforehand | 26 | 1,295, 0, 31 | Nothing |
 | `244e1462` | 32 cores, a fresh clone | 27 | All passed | Nothing |
+| `24c18ea6`, which changed only the soak | 28 cores, at a load of 90 to 245 from other work | 79 | 1,295, 0, 31 | Nothing. The simulations and the models had only the cores that were left idle |
