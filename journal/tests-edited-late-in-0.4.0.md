@@ -38,3 +38,32 @@ A second reader, who wrote neither, judged these and ran them.
 |---|---|---|
 | `few_open_files_end_a_server.py` | 00c03402 begins its limits two above the descriptors that the server holds, and not at 26 | **It could have been weaker, and is mended.** The bug needs a try that opens the storage and cannot listen. In one run the limits went from 31 to 41, and 37 to 40 were such tries. But a count that is taken before the server has closed its files would begin beyond them, and pass. The case now gives no verdict unless it has met one |
 | `log_reader_stops.py` | daa3f483 and 8a96d6f1 fill the log with an enroller's refused calls, since an admin's now go to the audit log | **As strict.** It makes as many calls on one connection, each must be answered, and it still fails unless the metrics count a dropped line. An admin's `revoke` is still made with the pipe full. The metrics are now read on a new connection, which asks no less |
+
+## From 244e1462 to 77efccad
+
+A third reader, who wrote none of these edits, judged them by reading. No test gained `#[ignore]`, no line left a file of `cases`, and each new `#[should_panic]` is on a new test of a known issue.
+
+### Weaker
+
+| Test | Edit | Verdict |
+|---|---|---|
+| The recorder's judge, `repeats_an_erasure` | It excuses a 409 from `erase` | **Mended.** The API does give that to a repeat. But any earlier erasure of the vehicle excused it, even of one report. That erasure must now have taken at least as many |
+| `testing/soak` | It erases a vehicle with `--now` in each cycle | **Mended.** Its limits are the same, it runs twice as long, and each erasure must succeed. But an erasure wipes the logs, so a leak of their files, such as [bug 2261](bug-2261-a-stop-on-a-slow-disk-leaked-log-files.md), could no longer add up. `--no-erasures` gives the former check, and has not been run at length. Of an erasure, the soak checks only the exit status |
+| `rules/lost_spans.py` and `check` | A lost span that begins in 1970, for a vehicle whose root has split, is called "broken, as is known" | It is sound while [bug 3722](bug-3722-a-childs-lost-span-begins-in-1970.md) is open: the recorder itself still fails, and the promise is listed as broken. It would also pass a root that split only after the loss. Take it out with that bug |
+
+The two mends have had no second reader.
+
+### As strict, or eased for a sound reason
+
+| Test | Edit | Why |
+|---|---|---|
+| `checker.py` | It follows a spoilt hash | The protocol has it. Only the exact hash is taken, once, after the loss, and in a session that the recovery named. No later ack may have the old one |
+| `command_judge.py` | It excuses `no_such_command` for a result with no sender | The guide says so. It needs a loss, and nothing else known of the command since. A new rule fails the opposite answer, and both have forgeries |
+| `command_judge.py` | It excuses `too_old` for a command that is `abandoned` | It needs a loss, and a later value of the same setting that was sent. A forgery holds the case with no loss |
+| `forgeries.py` | The forgery of an expiry takes a report that cannot have expired | The old one could be true. The judge's rule is unchanged |
+| The recorder's stage, readers and vehicles | Overloads, junk, guests and tails | Each acts only under its new option. The readers and vehicles draw no further random number without it |
+| The three cases of totals, and their simulation | They expect `at_least` | They are stricter. `totals_of_a_slow_rollout.py` took any note, and now demands the exact words and exit status |
+| `few_open_files_end_a_server.py`, `server_without_its_disk_hides_erased_bytes.py`, `spreadsheet_adds_only_its_new_rows.py`, the golden bytes and the storms of tails | Further checks, and the rekey again | They are stricter |
+| The simulation's new sites | A root is confirmed only once it is witnessed | It follows the command's own new rule |
+| `receiver/tests.rs`, the layouts' tests, `mock_kafka.py`, the test bucket and the browser's test | Helpers, new fields and a taller window | No assertion changed |
+| `testing/ceiling` and `testing/failover` | Other cores for followers, and more variants | They measure, and judge nothing. The followers now share eight cores, so compare only figures from one version of the script |

@@ -719,10 +719,11 @@ class Judge:
         v = next((v for v, it in self.vans.items() if f"/{it['session']}/erase" in e["url"]), None)
         *earlier, call = [it for it in self.of["erasing"] if it["v"] == v and it["t1"] < e["t1"]] or [None]
         is_retry = lambda it: it["status"] in (0, 503) and call["t1"] < it["t0"] and it["t1"] < e["t0"]
+        took_as_many = lambda it: it["below"] is None or it["below"] >= (call["below"] or 0)
         return (
             call
             and (call["below"] or 0) >= self.least(h, v, e["t0"])
-            and (earlier or any(map(is_retry, self.of["refused"])))
+            and (any(map(took_as_many, earlier)) or any(map(is_retry, self.of["refused"])))
         )
 
     def on_refused(self, e, h):
