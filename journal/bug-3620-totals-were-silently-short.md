@@ -26,6 +26,6 @@ An upgraded shard notes once how late the letters of earlier versions can have l
 **The cost.** A look at every mailbox of a shard, once for each rollout and once for each call, but only where that sender has had letters forgotten uncounted. Its time was not measured. Forgetting an uncounted letter may log one more mark.
 
 **What is left.** A small rollout that has expired gets "at least" if its sender also has single commands that were forgotten meanwhile, though nothing may be missing. So does every command in a group that has given up a shard.
-An id that was signed again after it had expired [could count twice](bug-3750-totals-counted-a-van-twice.md).
+An id that was signed again after it had expired [could count twice](bug-3750-totals-counted-a-van-twice.md), which has since been fixed. The guide to commands states the two cases above.
 
 `totals_are_exact_or_say_that_they_are_lower_bounds` shows all three ways in simulation, and `mailboxes/totals_of_a_slow_rollout.py` shows the output and the exit status.

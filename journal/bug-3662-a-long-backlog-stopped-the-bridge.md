@@ -19,3 +19,17 @@ So after every 8,192 the bridge now waits until the broker has read them. MQTT h
 
 With such a broker the backlog now moves into the bridge's memory, which is bounded only by what the broker holds. The thread that carries commands had the same wait, and shares the fix.
 `gateways/long_backlog_stops_the_bridge.py` shows all three faults with that Mosquitto, and each was `BROKEN` before. A broker that keeps to its window shows none.
+
+## A second look
+
+Someone who wrote none of it read the fix, and tried it with that Mosquitto and a development build. Each vehicle's reports were compared in order, which the reproduction does not do.
+
+| Trial | Result |
+|---|---|
+| 240,000 messages, of which a fifth were equal and shared their packet ids. Six cuts of a relayed connection, a paused group, a paused broker, SIGTERM, a kill just after a cut, and a restart of the broker | One run saved each once, in order. The other saved 3,801 twice, and listed as many as doubtful. It was not checked for order. The next row is the likely cause |
+| 90,000 messages, and a clean restart of the broker behind that relay, which takes connections meanwhile and closes them | 12,000 were saved twice, and as many were listed. The first copies were in order. The bridge cannot know that those connections never reached the broker, and the guide now has this case |
+| 150,000 messages, and a broker that restarts without its session | Each was saved once, in order, from the bridge's memory |
+| 70,000 messages, and a broker that crashes and goes back to before them | All were saved twice, and none was listed. That is [bug 3770](bug-3770-repeats-after-a-brokers-crash-go-unlisted.md), which is older |
+
+Reading found no way to acknowledge a message before it is saved, and no wait without an end.
+The fix has one cost. A broker that has crashed still has its session, so the bridge passes over what it holds beyond the 8,192, though the broker may have lost some of that. The guide already says that such a crash loses what came since the last save.
