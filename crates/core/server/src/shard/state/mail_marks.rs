@@ -144,7 +144,7 @@ impl Marks {
         all.map_or(&[], Vec::as_slice)
     }
 
-    /// See [`UNCOUNTED`].
+    /// See `UNCOUNTED`.
     pub fn uncounted(&self) -> impl Iterator<Item = (&str, WallTime)> {
         let all = self.tallies.get(&UNCOUNTED).into_iter().flatten();
         all.map(|it| (it.sender.as_str(), it.expires))
