@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use directory::{Archive, ServerId};
 use health::Reason;
-use server::{Query, Request};
+use server::{Query, Request, Start};
 use wrenfield_simulation::{
     Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, SlowNet, StoreFault, World,
 };
@@ -390,4 +390,40 @@ fn flood_the_feed_on_links_of(bytes_per_s: u32, seed: u64) {
         waits.iter().all(|p99| *p99 < SECOND),
         "reports waited {waits:?}"
     );
+}
+
+/// Three servers' turns take 99 ms, and `status` is at first healthy. A reader asks for 300 reports four times a second.
+#[test]
+#[should_panic(expected = "pages were refused")]
+fn known_issue_3780_a_few_long_pages_are_answered_just_after_loops_have_slowed() {
+    for seed in 1..=8 {
+        let shape = Shape {
+            flush_bytes: 32 << 10,
+            delay_a_site: Duration::from_millis(12),
+            ..Shape::calm(5, 1, 4)
+        };
+        let mut world = World::new(seed, shape);
+        world.run_until_whole(60 * SECOND);
+        (0..4).for_each(|vehicle| world.push_reports(vehicle, 300));
+        world.run_until_acked(60 * SECOND);
+        world.command(Request::Flush);
+        world.run_for(10 * SECOND);
+        world.is_reading = false;
+        let read_for = |world: &mut World, seconds: usize| {
+            world.take_queries();
+            for step in 0..4 * seconds {
+                world.query(world.session_of(step % 4), Start::From(0));
+                world.run_for(SECOND / 4);
+            }
+            world.take_queries()
+        };
+        assert_eq!(read_for(&mut world, 5).refused, 0);
+
+        for id in [1, 4, 5] {
+            world.inflict(Fault::SlowCpu(ServerId(id), Duration::from_millis(99)));
+        }
+        let slowed = read_for(&mut world, 20);
+
+        assert!(slowed.refused == 0, "pages were refused: {slowed:?}");
+    }
 }
