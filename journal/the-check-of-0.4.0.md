@@ -15,6 +15,7 @@ No run lost an acknowledged report, saved one twice, repeated a nonce, or gave a
 
 **One failure is unexplained.** In the first whole check, the spot check of P237 stopped because two of its five servers did not answer for 120 s after a `recover`. Their logs went with the group's folder.
 It did not recur in 14 more runs of that check, nor in 324 more recoveries, most of them on crowded cores. It may be a crash. A spot check that times out now prints each server's exit code and the end of its log.
+[A later search](two-servers-silent-after-a-recovery.md) found one way to get the same symptom, but could not show that it was the cause.
 
 ## What ran
 
