@@ -1,7 +1,7 @@
 """A backup of the whole folder is from before a root was retired, so the group refuses its admin. Commands
 took that for a group that is out of reach. They made keys that were refused, and wrote over one that
 worked. With `restart` the servers have since restarted, and refuse that admin in the TLS handshake.
-With `again` the root has been replaced a second time."""
+With `again` the root has been replaced a second time. With `alone` too, only one server is running."""
 
 import sys
 
@@ -28,6 +28,9 @@ if "restart" in sys.argv:
     group.stop()
     group.start(1, 2, 3, 4, 5)
     group.await_health()
+if "alone" in sys.argv:
+    for server in (1, 2, 4, 5):
+        group.kill(server)
 
 wrong, rescue = [], f"{group.root}/rescue"
 admin = ("credential", "issue", "admin", "rescue", "--out", rescue)
@@ -35,6 +38,8 @@ for command in [("credential", "issue", "reader", "billing"), reader, admin, ("e
     done = group.run_from(old, *command)
     if not done.returncode or "root roll" not in done.stderr:
         wrong.append(" ".join(command[:4]))
+if "alone" in sys.argv:
+    verdict(bool(wrong), f"commands that took the refusal for silence: {wrong}")
 if group.run("vehicles", "--credentials", f"{group.dir}/reader").returncode:
     wrong.append("a working key was written over")
 if wrong:

@@ -176,7 +176,7 @@ fn refuses_us(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
         Some(api::Error::Rejected { status: 403, .. })
-    ) || error.to_string().contains("received fatal alert")
+    ) || crate::group::is_an_alert(error)
 }
 
 pub fn distrusts_our_root(error: &impl ToString) -> bool {

@@ -434,6 +434,7 @@ impl Group {
         call: &mut impl FnMut(&Client) -> Result<T, api::Error>,
     ) -> Result<Result<T, Transient>, api::Error> {
         let (mut deadline, mut untried) = (Some(Instant::now() + TIMEOUT), self.servers.len());
+        let mut refusal = None;
         loop {
             untried -= 1;
             let server = &self.servers[0];
@@ -453,7 +454,17 @@ impl Group {
                     if deadline.take_if(|it| Instant::now() > *it).is_some() {
                         untried = self.bring_forward_some_that_answer(untried);
                     }
-                    (untried == 0).then_some(Transient::NobodyAnswers(error))
+                    // One server's alert shows that the group is there, though later ones are down or their alerts are lost.
+                    let error = match error {
+                        api::Error::Unreachable { .. } => refusal.take().unwrap_or(error),
+                        _ => error,
+                    };
+                    if untried == 0 {
+                        Some(Transient::NobodyAnswers(error))
+                    } else {
+                        refusal = Some(error).filter(is_an_alert).or(refusal);
+                        None
+                    }
                 }
                 Some(Err(error)) => Some(Transient::NotNow(error)),
             };
@@ -513,6 +524,11 @@ impl Group {
             Transient::NobodyAnswers(error) | Transient::NotNow(error) => error.into(),
         }
     }
+}
+
+/// Whether a server turned our certificate down in the TLS handshake.
+pub fn is_an_alert(error: &impl ToString) -> bool {
+    error.to_string().contains("received fatal alert")
 }
 
 /// Makes `call` at all of `servers`, and gives the outcomes in their order.
