@@ -84,3 +84,26 @@ The whole target was not run, since a third of it does not pass. The next things
 
 Two causes of that run's collapse have since been found: [leads piled up](bug-3680-leads-piled-on-the-last-servers-to-fill.md), which is fixed, and [early copies multiplied each late moment](bug-3682-early-copies-prolong-a-stall.md).
 One machine cannot offer that load, so two questions are left for the same ten servers. Does the third pass now? And how much of what it still misses is due to the copies? The same workload with 0.3.0's firmware and routes of 0.3 s tells that, and is itself one of the aims.
+
+**The third still fails, with either firmware, and worse than before.** These are one run each at 367cd837, one after the other on the same machines. Their hosts took 3 to 18% of the typical server's cores, and 27 to 53% of the worst one's. That is far more than last time, so the runs cannot show what the fixes gain.
+
+| Phase | Offered | New firmware, 10 s routes: saved | Wait: typical; worst | Queries failed | 0.3.0's, 0.3 s routes: saved | Wait | Queries failed |
+|---|---|---|---|---|---|---|---|
+| Calm, 10 to 29 s | 375,000 | 390,000 | 1.2 s; 7.5 s | 62% | 369,000 | 7.9 s; 12.9 s | 3% |
+| A server is silent | The same | 376,000 | 583 ms; 1.2 s | 26% | 361,000 | 25 s; 36 s | 1% |
+| It has returned | The same | 373,000 | 2.7 s; 5.9 s | 63% | 374,000 | 171 s; 180 s | 25% |
+| Two sites are silent, and return | The same | 369,000 | 7.0 s; 14.2 s | 82% | 315,000 | 141 s; 163 s | 83% |
+| Two thirds of the rate | 692,000 | 638,000 | 75 s; 95 s | 97% | 445,000 | 105 s; 116 s | 92% |
+| The whole rate | 1,000,000 | 664,000 | 78 s; 91 s | 99% | 579,000 | 78 s; 91 s | 94% |
+| A third again | 375,000 | 622,000 | 48 s; 65 s | 96% | 446,000 | 48 s; 68 s | 90% |
+
+No report was saved twice, and every answer was in order. Most slices raised the usual alarm about ranges of nonces, and we did not judge them together. No disk was read.
+The first run ended with 625,000 reports unacknowledged, all of one driver that had fallen 7 s behind. The second ended with 9.5 million, of every driver. A report that is never acknowledged waits until the end, which caps the longest figures.
+
+- **A return cost more than the failure.** In the first run the worst second was 3.3 s while the two sites were silent, and 14 s after they were resumed. A server that is resumed has 14 s of datagrams, queries and entries to catch up on. We did not trace which of those did it.
+- **My guess was that the copies caused most of the miss. It was wrong,** or at least the second run was worse without them.
+- **In that run one server took the whole of the busiest site.** Its sibling's host withheld two fifths of its cores, so that left the routes at 13 s and stayed out for 57. The other then read 140,000 to 180,000 datagrams a second, and acknowledged all of them.
+  Its kernel dropped none and it refused none, yet vehicles' queues grew. So datagrams were lost before it, in the trunk or the software network. 0.3.0's firmware has no way round such a server.
+- **After its two sites returned, that group saved less than it was offered** for the 25 s until the load rose, and refused up to 300,000 packets a second. So [bug 3035](bug-3035-a-collapse-outlasted-its-cause.md)'s kind of collapse is not gone at this size.
+
+The restart, rekey, flap, backlog and reboots of `full-failures` were not run on separate machines, since calm already misses its aim.

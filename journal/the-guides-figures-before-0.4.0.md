@@ -115,3 +115,30 @@ These ran once each, without 0.1.0. The first had a host that was short of cores
 
 With [light voters](../docs/history.md#light-voters) the same workload sent 340 bytes between sites, against an aim of 380, and 219 with `paired`, against 270. Both kept under 200. Their bytes written were not measured.
 On three sites, where a relay within a site is used, it sent 265 with IP.
+
+## On separate machines, as the guide had it until 0.4.0
+
+Each figure is from one run of [`wrenfield-lab load`](../testing/lab/README.md#against-a-group-on-other-machines), with a 40 ms radio and up to 36 ms between sites. Every check held, with the disks surveyed.
+The machines were shared virtual ones, whose hosts took a core or two from many. [The journal](the-target-on-separate-machines.md#with-the-network-out-of-the-way) has the method.
+
+| `target`, at `1383acf2` | Aim | Measured |
+|---|---|---|
+| The median calm second's p99: at first; later | 150 ms | **167 ms**; 128 ms |
+| 150 million backlogged reports: cleared in; wait | 90 s; 500 ms | 64 s; **573 ms** |
+| 2.5 million reboots; a flap and a rekey | 1 s; 500 ms | 403 ms; 276 ms |
+| A disk is lost; it is rebuilt | 3 s; 1 s | 1.5 s; 516 ms |
+| Two sites are killed; from 3 s later | 3 s; 1 s | 1.7 s; **2.1 s** |
+| Two sites go dark, at `d0d0e9a7` | 3 s | **3.1 s** |
+| 50,000 queries a second: failed; p99 | 0.5%; 200 ms | 0.31%; **249 ms** |
+| A server's memory | 4 GiB | 2.4 GiB |
+
+Bold figures miss their aims. The killed sites had lost their routes a few seconds earlier.
+
+| Workload | Figure | Aim | Measured |
+|---|---|---|---|
+| `third` | 52 million backlogged reports: cleared in; wait | 90 s; 500 ms | **101 s**; 416 ms |
+| `neighbours-dark` | Wait, from 3 s after routes move; datagrams a report | 1 s; 2.3 | 856 ms; 2.11 |
+| `regions/480`, 16 servers to a machine, no radio | A second's p99 in the best minute; the worst second, when a driver was starved | | 118 ms; 9.7 s |
+
+`full-size` asks for 50 million vehicles, 3 million reports and 150,000 queries a second. Release 0.3.0 **misses** it: it carries 1.1 million reports, and a step to 2.1 million collapses it to 1.25.
+[The journal](where-the-time-goes.md) has that run, and where its time went.
