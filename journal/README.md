@@ -16,4 +16,4 @@ Older entries say *cut* for a flush, *merge* for a compaction and *beat* for the
 | Vehicles | [protocol 2](protocol-2.md), [protocol 3](protocol-3.md), [retries](vehicle-retries.md), [overload or a narrow path](overload-or-a-narrow-path.md), [the outbox](vehicle-outbox.md), [flash that ages](flash-that-ages.md), [the quota](quota.md), [firmware](firmware.md), [a vehicle's link](a-vehicles-link.md), [the radio bill](the-radio-bill.md), [urgent reports](urgent-reports.md), [times of making](times-of-making.md), [commands](commands.md), [commands that a restore lost](commands-that-a-restore-lost.md), [gateways](gateways.md), [gateways carry commands](gateways-carry-commands.md), [a rollout fits](a-rollout-fits.md), [a command can fail](a-command-can-fail.md), [crowded networks](crowded-networks.md), [unknown is not gone](unknown-is-not-gone.md), [`made_ms` is a bound](made-ms-is-a-bound.md), [a command is signed once](a-command-is-signed-once.md), [writers' numbers](the-group-issues-writers-numbers.md), [the bridge's journal](the-bridge-keeps-a-journal.md), [stepping round a dead path](stepping-round-a-dead-path.md), [the signed list of addresses](the-signed-list-of-addresses.md), [no erasure before a read](no-erasure-before-a-read.md), [time off is vouched for](time-off-is-vouched-for.md) |
 | Tools | [a group on one machine](one-machine-group.md), [seeing the fleet](seeing-the-fleet.md), [the router](router.md), [a cloud with no BGP](a-cloud-with-no-bgp.md), [the audit log](the-audit-log.md), [issuers, expiry and passphrases](issuers-expiry-and-passphrases.md), [a van's life](a-vans-life.md), [a newcomer and a van's life](a-newcomer-and-a-vans-life.md), [a second look at access and commands](a-second-look-at-access-and-commands.md), [the load driver](load-driver.md), [real faults](real-faults.md), [judging a run](judging-a-run.md), [operators' tools](operators-tools.md), [health from evidence](health-from-evidence.md), [commands that ask first](asking-first.md), [survey, plan and order](survey-plan-order.md), [paging on silence](paging-on-silence.md), [names and session ids](names-and-ids.md), [two binaries](two-binaries.md), [real anycast](real-anycast.md), [rolling upgrades](rolling-upgrades.md), [links between sites](links-between-sites.md), [fresh reports first in the driver](fresh-reports-first-in-the-driver.md), [one release back](one-release-back.md), [telling a fault's victims](telling-a-faults-victims.md) |
 | The code | [the shape of the server](shape-of-the-server.md), [CI in one queue](ci-in-one-queue.md), [keeping `raft` pinned](keeping-raft-pinned.md), [changes up to 0.1.0](changes-up-to-0.1.0.md), [the changes of 0.4.0](changes-in-0.4.0.md), [following the manual](following-the-manual.md), [a dependable gate](a-dependable-gate.md), [whole runs of CI](whole-runs-of-ci.md) |
-| Evidence | [faults known from reading](known-from-reading.md), [tests made strict again](tests-made-strict-again.md), [tests edited late in 0.4.0](tests-edited-late-in-0.4.0.md), [where the documents disagreed](where-the-documents-disagreed.md), [bugs found](bugs-found.md), [wrong answers in the tools](wrong-answers-in-the-tools.md), [the simulation](simulation.md), [real storage in it](real-storage-in-the-simulation.md), [fault runs](fault-runs.md), [planted bugs](planted-bugs.md), [fuzzing](fuzzing.md), [attacking the design](attacking-the-design.md), [the model of splits](the-model-of-splits.md), [the audit](audit.md), [the audit after flow control](audit-after-flow-control.md), [the check of restores from disks](the-check-of-restores-from-disks.md), [the last check of release 0.2.0](the-last-check.md), [a stranger restores a group](a-stranger-restores-a-group.md), [four features from outside](four-features-from-outside.md), [the check of commands](the-check-of-commands.md), [the check of the store](the-check-of-the-store.md), [a second look at salvage, roots and totals](a-second-look-at-salvage-roots-and-totals.md), [bursts are not slowness](bursts-are-not-slowness.md), [earlier checks of the promises](checks-of-the-promises.md), [nonces in one slice](nonces-in-one-slice.md), [tests without old servers](tests-without-old-servers.md), [the scripted simulations on other seeds](scripted-simulations-on-other-seeds.md), [the promises, with copies and quick failover](promises-with-copies-and-quick-failover.md), [and with light voters and a relay](promises-with-light-voters-and-a-relay.md), [the check of 0.4.0](the-check-of-0.4.0.md), [two silent servers](two-servers-silent-after-a-recovery.md), [a newcomer, and what the group feeds](a-newcomer-and-what-it-feeds.md) |
+| Evidence | [faults known from reading](known-from-reading.md), [tests made strict again](tests-made-strict-again.md), [tests edited late in 0.4.0](tests-edited-late-in-0.4.0.md), [where the documents disagreed](where-the-documents-disagreed.md), [bugs found](bugs-found.md), [wrong answers in the tools](wrong-answers-in-the-tools.md), [the simulation](simulation.md), [real storage in it](real-storage-in-the-simulation.md), [fault runs](fault-runs.md), [planted bugs](planted-bugs.md), [fuzzing](fuzzing.md), [attacking the design](attacking-the-design.md), [the model of splits](the-model-of-splits.md), [the audit](audit.md), [the audit after flow control](audit-after-flow-control.md), [the check of restores from disks](the-check-of-restores-from-disks.md), [the last check of release 0.2.0](the-last-check.md), [a stranger restores a group](a-stranger-restores-a-group.md), [four features from outside](four-features-from-outside.md), [the check of commands](the-check-of-commands.md), [the check of the store](the-check-of-the-store.md), [a second look at salvage, roots and totals](a-second-look-at-salvage-roots-and-totals.md), [bursts are not slowness](bursts-are-not-slowness.md), [earlier checks of the promises](checks-of-the-promises.md), [nonces in one slice](nonces-in-one-slice.md), [tests without old servers](tests-without-old-servers.md), [the scripted simulations on other seeds](scripted-simulations-on-other-seeds.md), [the promises, with copies and quick failover](promises-with-copies-and-quick-failover.md), [and with light voters and a relay](promises-with-light-voters-and-a-relay.md), [the check of 0.4.0](the-check-of-0.4.0.md), [two silent servers](two-servers-silent-after-a-recovery.md), [a storm whose reader was slow](a-storm-whose-reader-was-slow.md), [a newcomer, and what the group feeds](a-newcomer-and-what-it-feeds.md) |
