@@ -277,6 +277,22 @@ Calm was 96 at peak with old firmware, 104 to 114 with new, and 86 or 87 at ligh
 **Needless elections.** `starts-and-stops` ran twelve times for two minutes, four at once on six cores. Eleven runs held no election, and one held three, which is 3 in 24 group-minutes against an aim of one an hour.
 But sixty servers and four drivers nearly filled those cores: the drivers were 19 to 57 ms late at p99, and calm was 144 to 193. The count includes handovers, which a server that is short of CPU makes on purpose. So that was no calm group.
 
+### Again, with all 32 cores
+
+These are of `16c0396b`, whose servers [drop some early copies](bug-3681-early-copies-filled-one-server.md). There was time for two runs. Our cores waited 2 s for the host's in each, the driver's lag was 2 ms, and no packet was refused.
+
+| Peak, new firmware, 10 s routes | Everyone | Lost receiver | Lost leader |
+|---|---|---|---|
+| Dies in silence | 315, 279 | 319, 303 | 260, 256 |
+| Paused | 276, 274 | 311, 301 | 291, 285 |
+| One site dark | 307, 319 | 381, 408 | 526, 629 |
+| Two sites dark | 700, 387 | 840, 455 | 1,842, 469 |
+
+Calm was 115 and 104. **Both the code and the cores had changed, so we cannot say which ended the waits of seconds,** or that they have ended. The earlier runs sent more packets the worse they were, which fits [bug 3682](bug-3682-early-copies-prolong-a-stall.md).
+In the worst second of 700 ms, the servers, the driver and the router used 16 cores between them, and no thread ran for half of the time.
+
+Ten `starts-and-stops` groups then ran side by side on the 32 cores, and held no election in 20 group-minutes. That is too short to show one an hour.
+
 ## The simulated tests do not hold the aims
 
 The bounds in `testing/simulation/tests/paths.rs` guard against a regression, and are all looser than the aims. That they pass says nothing of those.
