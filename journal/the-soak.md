@@ -41,3 +41,25 @@ A second hour ran on a development build that has that and the fix of bug 695. A
 | Descriptors | 504 | 548 | 588 | 568 | 567 | 564 |
 | Reports' p99, ms | 161 | 162 | 164 | 162 | 161 | 162 |
 | Queries' p99, ms | 70 | 88 | 98 | 93 | 90 | 92 |
+
+## Two hours, with erasures
+
+A release build of `244e1462` ran twelve cycles on four cores of its own, with tails, and with one vehicle erased by `--now` in each cycle. The other 28 cores were full of other work.
+All 100.7 million reports were acknowledged, all 12 checks held, and 0.2% of queries failed. **Memory, files and waits were level,** but the script's own verdict was a failure, for the two reasons below.
+
+| Cycle | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Memory, MiB | 4,303 | 4,257 | 4,378 | 4,358 | 4,455 | 4,465 | 4,485 | 4,480 | 4,408 | 4,406 |
+| Files on disks | 621 | 624 | 635 | 622 | 623 | 619 | 632 | 617 | 625 | 627 |
+| Descriptors | 627 | 619 | 640 | 621 | 630 | 632 | 629 | 620 | 629 | 626 |
+| Tails, MiB | 507 | 546 | 544 | 536 | 506 | 508 | 517 | 515 | 517 | 483 |
+| Reports' p99, ms | 127 | 126 | 127 | 126 | 126 | 126 | 126 | 127 | 126 | 126 |
+| Queries' p99, ms | 83 | 79 | 82 | 81 | 81 | 83 | 79 | 85 | 82 | 83 |
+| The erasure, s | Failed | Failed | 16 | 22 | 19 | 27 | 15 | 24 | 38 | 19 |
+
+- **Three erasures failed, in cycles 2 to 4, and rightly.** The workload empties one disk in each cycle, and the script had not run `declare-wiped`. We then ran that beside it in each cycle, and those three ended when repeated. The script now does so itself.
+- **It called the store's fences rising.** There are two for each shard that has been purged. The second shard's first erasure came in cycle 5, so they went from 2 to 4, and stayed there. The judge is unchanged, and can say that again.
+
+Memory rose by 4% and then fell by half of that. We did not profile the heap, so the earlier rise of 12% is still put down to the readers' caches by argument alone.
+An erasure wipes the logs, so this run would not have shown a leak of their files. `--no-erasures` would, and has not been run for two hours.
+The worst second's p99 was about 2 s in most cycles, and 5.2 s in the third. In the last cycle it came when a site was cut off from the others while its vehicles could still reach it.
