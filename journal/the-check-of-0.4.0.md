@@ -71,3 +71,26 @@ Every scenario and spot check was repeated at 72d4592c. All held but `lost_fresh
 
 Some promises had held only in a trial that was made once and not kept, as P205, P227, P228, P244 to P247, P250, P366, P367, P381, P383, P385, P395, P414 and P415 did. They now count as unchecked, since nothing repeats them.
 The list at 244e1462 has each one's result.
+
+## The check repeated at d2a1bc8f
+
+Another checker, who wrote none of the code, ran the whole check once, with seed 64545050, on a release build of d2a1bc8f. The sink and `wrenfield-lab` were built from 2e9a89fd, and their own sources have not changed since.
+**These figures are from before the check had ended.** Of its 126 trials, 101 had passed, one had failed, one had no verdict, and 23 were still to finish.
+
+| Trial | What happened | At fault |
+|---|---|---|
+| Run 64545053, "a query has no gaps" | An empty page of a query by date had too low an `end`, just after a blackout. No report was left out | The product: [bug 3810](bug-3810-an-empty-span-ends-at-the-blackout.md) |
+| The same run, "a command's state or refusal has its cause" | Two commands were `held`. They were signed within 0.05 s of the return of a restored group's `bootstrap`, and were answered 0.8 s later | The judge. It takes the loss to end when `bootstrap` returns, but that lasts until the shard's first entry. It has not been changed |
+| The spot check of P67 | The rig could not read its own file after it had mounted the disk again | The rig. Two scenarios began meanwhile, and a new mount namespace keeps the halted file system alive. That gave the same error with no product. Run once more, in a namespace of its own, the check passed |
+
+The five runs that had ended, 64545051 to 64545055, had this evidence. Their judge rejected all 477 doctored records.
+
+| Subject | Evidence |
+|---|---|
+| Acknowledged means saved | 142,230 reports, amid 103 faults and three restores |
+| At most once | 52,071 Saved acks that saved nothing new |
+| No nonce twice | 186,292 nonces, in 114 ranges |
+| Old keys | 29 rekeys. The latest packet to save a report under an old key was first sent 6.9 s after its rekey. Of those that were answered over 10 s after it, 4,153 were Stale, 284 were Busy, and none was Saved |
+| Queries | 37,489, with 1,396,020 rows |
+| Mixed firmware | 25,769 reports from 0.3.0's vehicles and 35,782 from today's, which sent three copies at once 7,643 times |
+| New settings | Servers started 20 times with `fetch_to_compact`, 55 with `tail_after_s`, 37 with `stop_within_s`, 25 with `handshake_threads` and 18 with `xdp_interface`. No trial sets `health_listen` |
