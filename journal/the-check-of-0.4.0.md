@@ -94,3 +94,12 @@ The five runs that had ended, 64545051 to 64545055, had this evidence. Their jud
 | Queries | 37,489, with 1,396,020 rows |
 | Mixed firmware | 25,769 reports from 0.3.0's vehicles and 35,782 from today's, which sent three copies at once 7,643 times |
 | New settings | Servers started 20 times with `fetch_to_compact`, 55 with `tail_after_s`, 37 with `stop_within_s`, 25 with `handshake_threads` and 18 with `xdp_interface`. No trial sets `health_listen` |
+
+## New storms
+
+The aim was 5,000 on the final code, with 2,000 for each of light voters and the relay. **Only 1,000 were run,** for want of CPU, besides the 400 of each run of CI. The relay is on in all.
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 700 from 4,000,000, all with light voters | `8ac896ab` | One: [bug 3780](bug-3780-slow-loops-pass-for-a-queue-of-pages.md), which costs only time and is open |
+| 300 from 600,000 | `d2debf55` | One, whose [reader was too slow for its own limit](a-storm-whose-reader-was-slow.md). That test is unchanged |

@@ -20,3 +20,4 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `244e1462` | 32 cores, a fresh clone | 27 | All passed | Nothing |
 | `24c18ea6`, which changed only the soak | 28 cores, at a load of 90 to 245 from other work | 79 | 1,295, 0, 31 | Nothing. The simulations and the models had only the cores that were left idle |
 | `2e9a89fd` | 28 cores, at a load of 90 to 200 from other work | 41 | 1,307, 3, 31 | A new case had no cost, and a public comment linked a private item. The third was real and rare: [bug 3800](bug-3800-a-refusal-was-forgotten-for-a-later-silence.md) |
+| `f2d234bb` | 32 cores, with other work beside it | Stopped after 7 | None had failed | It was stopped to take in the fix of [bug 3810](bug-3810-an-empty-span-ends-at-the-blackout.md) |

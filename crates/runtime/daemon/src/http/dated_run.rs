@@ -46,10 +46,16 @@ impl DatedRun {
         }
         // A run whose reports may have gone is not empty, since the caller must be told so.
         let is_empty = |it: Page| it.kept_from.is_none() && it.reports.is_empty();
-        while runs.len() > 1
-            && is_empty(first_of(caller, session, &dates, runs[runs.len() - 1]).await?)
+        let (count, latest) = (runs.len(), runs[runs.len() - 1]);
+        while count > 1
+            && let Some(&run) = runs.back()
+            && is_empty(first_of(caller, session, &dates, run).await?)
         {
             runs.pop_back();
+        }
+        // What follows an earlier run may be dated before the span, and so is not beyond it.
+        if runs.is_empty() {
+            runs.push_back(latest);
         }
         let mut gone = None;
         while runs.len() > 1
