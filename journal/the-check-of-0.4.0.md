@@ -75,15 +75,16 @@ The list at 244e1462 has each one's result.
 ## The check repeated at d2a1bc8f
 
 Another checker, who wrote none of the code, ran the whole check once, with seed 64545050, on a release build of d2a1bc8f. The sink and `wrenfield-lab` were built from 2e9a89fd, and their own sources have not changed since.
-**These figures are from before the check had ended.** Of its 126 trials, 101 had passed, one had failed, one had no verdict, and 23 were still to finish.
+**Of its 126 trials, 123 passed, two failed, and one had no verdict.** So it printed 236 promises as held, 21 as broken by those two failures, 13 as broken by known issues, and 252 as without evidence. It has not been run whole since bug 3810 was fixed.
 
 | Trial | What happened | At fault |
 |---|---|---|
-| Run 64545053, "a query has no gaps" | An empty page of a query by date had too low an `end`, just after a blackout. No report was left out | The product: [bug 3810](bug-3810-an-empty-span-ends-at-the-blackout.md) |
+| Run 64545053, "a query has no gaps" | An empty page of a query by date had too low an `end`, just after a blackout. No report was left out | The product: [bug 3810](bug-3810-an-empty-span-ends-at-the-blackout.md), since fixed. That seed then held, though its timing does not repeat |
 | The same run, "a command's state or refusal has its cause" | Two commands were `held`. They were signed within 0.05 s of the return of a restored group's `bootstrap`, and were answered 0.8 s later | The judge. It takes the loss to end when `bootstrap` returns, but that lasts until the shard's first entry. It has not been changed |
+| The spot check of P28 and P29 | Beyond the limits, five servers were started on old snapshots and forked a log. `status` named servers 3, 4 and 5 as forked, and the check allows only 4 and 5, which are still voters | **Not traced.** Server 3 was among those that forked, so its name may be right. Twelve runs that were to print `status` did not meet it again |
 | The spot check of P67 | The rig could not read its own file after it had mounted the disk again | The rig. Two scenarios began meanwhile, and a new mount namespace keeps the halted file system alive. That gave the same error with no product. Run once more, in a namespace of its own, the check passed |
 
-The five runs that had ended, 64545051 to 64545055, had this evidence. Their judge rejected all 477 doctored records.
+The eleven runs of the recorder saved 315,418 reports, and the rolling upgrade from 0.3.0 held. No run met an expired credential, so P224 and P495 had no evidence. Five of the runs, 64545051 to 64545055, had this. Their judge rejected all 477 doctored records.
 
 | Subject | Evidence |
 |---|---|
