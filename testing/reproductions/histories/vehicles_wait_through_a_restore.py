@@ -10,7 +10,7 @@ import subprocess as sp
 import sys
 import time
 
-from group import need, noise, verdict
+from group import need, noise, verdict, wait_for
 from sources_rig import Group, mount, unmount
 
 group, sent = Group([1] * 5).found().with_archive("1day"), {}
@@ -18,6 +18,9 @@ for van in "parked", "driven":
     group.enroll(van)
     sent[van] = noise(5, 100)
     need(group.report(van, sent[van], patience=120), "no ack")
+# A restore refuses to guess the revocations of a shard that has no backup yet.
+shards = [it["id"]["shard"] for it in group.status()["shards"]]
+wait_for("each shard's first backup", lambda: all(map(group.backups().get, shards)))
 group.take_cold_copy(snapshot=len(sys.argv) > 1)
 need(group.report("driven", ["lost"], patience=120), "no ack")
 if "away" in sys.argv:
