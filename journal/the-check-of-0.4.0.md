@@ -104,3 +104,8 @@ The aim was 5,000 on the final code, with 2,000 for each of light voters and the
 |---|---|---|
 | 700 from 4,000,000, all with light voters | `8ac896ab` | One: [bug 3780](bug-3780-slow-loops-pass-for-a-queue-of-pages.md), which costs only time and is open |
 | 300 from 600,000 | `d2debf55` | One, whose [reader was too slow for its own limit](a-storm-whose-reader-was-slow.md). That test is unchanged |
+
+## The README's two commands
+
+A user who was not root ran both in a fresh clone of `d2a1bc8f`, with the dependencies already downloaded. `cargo run --release -- up` became ready, and each of the README's commands beside it worked.
+`cargo test --workspace` passed 2,479 tests in 33 minutes, on a busy machine.
