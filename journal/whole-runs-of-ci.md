@@ -21,3 +21,4 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `24c18ea6`, which changed only the soak | 28 cores, at a load of 90 to 245 from other work | 79 | 1,295, 0, 31 | Nothing. The simulations and the models had only the cores that were left idle |
 | `2e9a89fd` | 28 cores, at a load of 90 to 200 from other work | 41 | 1,307, 3, 31 | A new case had no cost, and a public comment linked a private item. The third was real and rare: [bug 3800](bug-3800-a-refusal-was-forgotten-for-a-later-silence.md) |
 | `f2d234bb` | 32 cores, with other work beside it | Stopped after 7 | None had failed | It was stopped to take in the fix of [bug 3810](bug-3810-an-empty-span-ends-at-the-blackout.md) |
+| `47f6464b` | 32 cores, with other work beside it at first | 24 | 1,311, 1, 32 | A script copied its disks before one shard had made its first backup, so its restore was rightly refused. It now waits for those. A second reader found it as strict, and inferred the race from the code |
