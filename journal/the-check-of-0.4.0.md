@@ -98,11 +98,12 @@ The eleven runs of the recorder saved 315,418 reports, and the rolling upgrade f
 
 ## New storms
 
-The aim was 5,000 on the final code, with 2,000 for each of light voters and the relay. **Only 1,000 were run,** for want of CPU, besides the 400 of each run of CI. The relay is on in all.
+The aim was 5,000 on the final code, with 2,000 for each of light voters and the relay. **Only 2,300 were run,** for want of CPU, besides the 400 of each run of CI. The relay is on in all, and the servers' logic has not changed since `d2debf55`.
 
 | Seeds | Commit | Failed |
 |---|---|---|
 | 700 from 4,000,000, all with light voters | `8ac896ab` | One: [bug 3780](bug-3780-slow-loops-pass-for-a-queue-of-pages.md), which costs only time and is open |
+| 1,300 from 4,001,000, all with light voters | `d2debf55` | None |
 | 300 from 600,000 | `d2debf55` | One, whose [reader was too slow for its own limit](a-storm-whose-reader-was-slow.md). That test is unchanged |
 
 ## The README's two commands
