@@ -1,6 +1,6 @@
 //! Servers of two releases in one group.
 //!
-//! Every server runs today's code, which must keep to group version 3 until the upgrade is finalised. Anything else that
+//! Every server runs today's code, which must keep to the previous release's group version until the upgrade is finalised. Anything else that
 //! is sent or stored before then panics. Afterwards a server of the previous release acts as the real one does: it does
 //! not start on a disk that is marked, and on any other it can read no frame. `testing/audit/under_faults` tries the real one.
 //!
@@ -15,16 +15,15 @@ use server::{Health, Outbox, Request};
 use crate::World;
 
 // What earlier releases can read. These are their numbers, and must not follow today's.
-const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23, 24, 25]);
+const FRAMES: FormatNumbers<u8> = FormatNumbers([21, 22, 23, 24, 25, 26]);
 const MARKS: FormatNumbers<&str> = FormatNumbers([
     "wrenfield-v2",
     "wrenfield-v3",
     "wrenfield-v4",
     "wrenfield-v5",
     "wrenfield-v5",
+    "wrenfield-v6",
 ]);
-/// The latest version that the previous release knows.
-pub(crate) const PREVIOUS: GroupVersion = GroupVersion::V3;
 
 pub(crate) struct Releases {
     founded_on: GroupVersion,
@@ -40,9 +39,11 @@ pub(crate) struct Releases {
 
 impl Releases {
     pub fn new(founded_on: GroupVersion, servers: impl Iterator<Item = ServerId>) -> Self {
-        founded_on.max(PREVIOUS).forbid_later_on_this_thread();
+        (founded_on.max(GroupVersion::EARLIEST_LIVE)).forbid_later_on_this_thread();
         let is_unfinalised = founded_on < GroupVersion::CURRENT;
-        let previous = BTreeSet::from_iter(servers.filter(|_| founded_on == PREVIOUS));
+        let previous = BTreeSet::from_iter(
+            servers.filter(|_| is_unfinalised && !founded_on.needs_migration()),
+        );
         Self {
             founded_on,
             installed_previous: previous.clone(),
@@ -53,6 +54,18 @@ impl Releases {
         }
     }
 
+    /// The latest version that the previous release knows. That release founded the group, if it can run beside this one.
+    pub fn previous(&self) -> GroupVersion {
+        (self.founded_on).clamp(GroupVersion::EARLIEST_LIVE, GroupVersion::V4)
+    }
+
+    /// No frame is ever in an earlier version, which a server of release 0.1.0 or 0.2.0 could read.
+    fn is_of_previous_release(&self, frame: &[u8]) -> bool {
+        let layout = frame.first().and_then(|it| FRAMES.version_of(*it));
+        layout
+            .is_some_and(|it| (GroupVersion::EARLIEST_LIVE..=self.previous()).contains(&it.gate()))
+    }
+
     pub fn install(&mut self, id: ServerId, release: GroupVersion) {
         match release < GroupVersion::CURRENT {
             true => self.installed_previous.insert(id),
@@ -61,7 +74,7 @@ impl Releases {
     }
 
     pub fn can_read(&self, id: ServerId, frame: &[u8]) -> bool {
-        !self.started_previous.contains(&id) || is_of_previous_release(frame)
+        !self.started_previous.contains(&id) || self.is_of_previous_release(frame)
     }
 
     /// The previous release refuses a finalisation whose version it does not know.
@@ -76,7 +89,7 @@ impl Releases {
         }
         for (_, frame) in &out.frames {
             assert!(
-                is_of_previous_release(frame),
+                self.is_of_previous_release(frame),
                 "server {id} sent a frame that the previous release cannot read: {frame:?}"
             );
         }
@@ -87,11 +100,6 @@ impl Releases {
             );
         }
     }
-}
-
-/// No frame is ever in an earlier version, which a server of release 0.1.0 or 0.2.0 could read.
-fn is_of_previous_release(frame: &[u8]) -> bool {
-    frame.first() == Some(&FRAMES.of(PREVIOUS))
 }
 
 impl World {
@@ -147,7 +155,9 @@ impl World {
         let disk = self.machines[&id].disk.state();
         let names = disk.image.tree.list("").unwrap_or_default();
         let marked = |name: &str| MARKS.version_of(name.split_once('.')?.0);
-        (names.iter()).any(|(name, _)| marked(name) > Some(self.releases.founded_on.min(PREVIOUS)))
+        (names.iter()).any(|(name, _)| {
+            marked(name) > Some(self.releases.founded_on.min(self.releases.previous()))
+        })
     }
 
     /// Returns whether the binary that is installed can start.

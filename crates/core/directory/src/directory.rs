@@ -67,7 +67,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMATS: FormatNumbers<u32> = FormatNumbers([23, 24, 25, 26, 26]);
+    pub const FORMATS: FormatNumbers<u32> = FormatNumbers([23, 24, 25, 26, 26, 27]);
     /// That of a new group.
     pub const FORMAT: u32 = Self::FORMATS.of(GroupVersion::CURRENT);
     /// A server holds about this much in memory for each of its replicas.

@@ -19,16 +19,18 @@ pub enum GroupVersion {
     V2 = 2,
     /// Those of release 0.3.0.
     V3 = 3,
+    /// Those of release 0.4.0.
     V4 = 4,
     /// A second layout of version 4, for fields that were added once the first had been stored. Only containers name it:
     /// a group on version 4 may write either, and no group is ever on this.
     V4_1 = 5,
+    V5 = 6,
 }
 
 /// The numbers by which one kind of container names each group version, in order.
 /// What names a group's version, and not a layout, gives `V4_1` the number of `V4`.
 #[derive(Clone, Copy)]
-pub struct FormatNumbers<N>(pub [N; 5]);
+pub struct FormatNumbers<N>(pub [N; 6]);
 
 #[derive(Clone, Copy)]
 struct Scope {
@@ -54,7 +56,7 @@ thread_local! {
 
 impl GroupVersion {
     /// A new group starts on it. One that an earlier release made stays on its own until its upgrade is finalised.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// The earliest on which a group runs. The servers of an earlier one wait until it is finalised.
     pub const EARLIEST_LIVE: Self = Self::V3;
@@ -70,7 +72,8 @@ impl GroupVersion {
             "0.1.0" => Self::V1,
             "0.2.0" => Self::V2,
             "0.3.0" => Self::V3,
-            _ => Self::V4,
+            "0.4.0" => Self::V4,
+            _ => Self::V5,
         }
     }
 
@@ -94,7 +97,7 @@ impl GroupVersion {
     }
 
     /// The version that a group must be on before it writes this layout.
-    fn gate(self) -> Self {
+    pub fn gate(self) -> Self {
         match self {
             Self::V4_1 => Self::V4,
             other => other,
@@ -174,8 +177,8 @@ impl<N: Copy + PartialEq> FormatNumbers<N> {
 
     /// `None` for a number that this release does not know.
     pub fn version_of(self, number: N) -> Option<GroupVersion> {
-        use GroupVersion::{V1, V2, V3, V4, V4_1};
-        [V1, V2, V3, V4, V4_1]
+        use GroupVersion::{V1, V2, V3, V4, V4_1, V5};
+        [V1, V2, V3, V4, V4_1, V5]
             .into_iter()
             .find(|&version| self.of(version) == number)
     }
@@ -183,7 +186,7 @@ impl<N: Copy + PartialEq> FormatNumbers<N> {
 
 impl From<GroupVersion> for u8 {
     fn from(version: GroupVersion) -> Self {
-        FormatNumbers([1, 2, 3, 4, 41]).of(version)
+        FormatNumbers([1, 2, 3, 4, 41, 5]).of(version)
     }
 }
 
@@ -191,13 +194,13 @@ impl TryFrom<u8> for GroupVersion {
     type Error = String;
 
     fn try_from(number: u8) -> Result<Self, String> {
-        (FormatNumbers([1, 2, 3, 4, 4]).version_of(number))
+        (FormatNumbers([1, 2, 3, 4, 4, 5]).version_of(number))
             .ok_or_else(|| format!("this wrenfield does not know group version {number}"))
     }
 }
 
 impl fmt::Display for GroupVersion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "group version {}", self.gate() as u8)
+        write!(f, "group version {}", u8::from(self.gate()))
     }
 }

@@ -70,6 +70,7 @@ adapters!(since_v2, V2);
 adapters!(since_v3, V3);
 adapters!(since_v4, V4);
 adapters!(since_v4_1, V4_1);
+adapters!(since_v5, V5);
 
 #[cfg(test)]
 mod tests {
@@ -179,6 +180,29 @@ mod tests {
             assert_eq!(layout.scope(|| postcard::from_bytes(&bytes)), Ok(value));
         }
         assert!(GroupVersion::try_from(u8::from(V4_1)).is_err());
+    }
+
+    #[test]
+    fn version_5_has_room_for_both_layouts_of_version_4_and_a_gate_of_its_own() {
+        use GroupVersion::{V4, V4_1, V5};
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Grown(
+            #[serde(with = "since_v4_1")] u8,
+            #[serde(with = "since_v5")] u8,
+        );
+        for (value, layout, gate, bytes) in [
+            (Grown(1, 0), V4_1, V4, vec![1]),
+            (Grown(1, 2), V5, V5, vec![1, 2]),
+        ] {
+            assert_eq!(GroupVersion::encode(&value), (layout, bytes.clone()));
+            assert_eq!(GroupVersion::needed_by(&value), gate);
+            assert_eq!(layout.scope(|| postcard::from_bytes(&bytes)), Ok(value));
+        }
+        assert_eq!(
+            (u8::from(V5), V5.to_string()),
+            (5, "group version 5".into())
+        );
+        assert_eq!(GroupVersion::try_from(5), Ok(V5));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Spell, WHOLE_WITHIN};
-use crate::{Fault, OnDisk, World, releases::PREVIOUS};
+use crate::{Fault, OnDisk, World};
 
 /// From when the group is whole.
 const MARKED_WITHIN: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ impl Spell<'_> {
         }
         let (release, count) = match self.rng.random_bool(0.75) {
             true => (GroupVersion::CURRENT, self.rng.random_range(1..4)),
-            false => (PREVIOUS, 1),
+            false => (self.world.releases.previous(), 1),
         };
         let mut others = self.some_up(99..100);
         let installed = &self.world.releases.installed_previous;
@@ -53,7 +53,8 @@ impl Spell<'_> {
             _ => return,
         };
         self.world.inflict(Fault::Kill(id));
-        self.world.inflict(Fault::Install(id, PREVIOUS));
+        let previous = self.world.releases.previous();
+        self.world.inflict(Fault::Install(id, previous));
         self.world.inflict(Fault::Restart(id, on));
         self.world
             .inflict(Fault::Install(id, GroupVersion::CURRENT));
@@ -122,7 +123,7 @@ mod tests {
     #[test]
     fn finalising_waits_for_a_server_that_is_opening_its_log() {
         let shape = Shape {
-            founded_on: PREVIOUS,
+            founded_on: GroupVersion::V3,
             ..Shape::calm(5, 1, 4)
         };
         let mut world = World::new(1, shape);

@@ -133,7 +133,7 @@ pub(crate) fn decode(encoded: Bytes) -> Option<Directory> {
     let mut fields = encoded.slice(usize::from(version == GroupVersion::V4_1)..);
     let directory: Directory = version.scope(|| encoding::take(&mut fields))?;
     // `encode` could not write any other again.
-    (version < GroupVersion::V4_1 || directory.group_version() == GroupVersion::V4)
+    (version != GroupVersion::V4_1 || directory.group_version() == GroupVersion::V4)
         .then_some(directory)
 }
 

@@ -16,8 +16,14 @@ use wire::{KeyId, RootPublic, ShardId};
 use crate::{Checkpoint, Flush, manifest_at};
 
 /// The same bytes could mean another backup in another group version, so each has its own kind of tag.
-const TAG_KINDS: FormatNumbers<&str> =
-    FormatNumbers(["backup", "backup 2", "backup 3", "backup 4", "backup 4.1"]);
+const TAG_KINDS: FormatNumbers<&str> = FormatNumbers([
+    "backup",
+    "backup 2",
+    "backup 3",
+    "backup 4",
+    "backup 4.1",
+    "backup 5",
+]);
 
 /// Until the disk has made it, its checkpoint is a [`Flush`].
 #[derive(Clone, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Failure, error::is_unreadable};
 
-pub const FORMATS: FormatNumbers<u32> = FormatNumbers([12, 13, 14, 15, 16]);
+pub const FORMATS: FormatNumbers<u32> = FormatNumbers([12, 13, 14, 15, 16, 17]);
 /// Enough for what is encoded at every write of the log.
 const USUAL_BYTES: usize = 512;
 const PIECE_BYTES: usize = 512 << 10;

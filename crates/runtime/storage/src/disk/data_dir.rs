@@ -22,7 +22,7 @@ use super::unreadable::{FailedReads, GiveUp};
 use crate::{Failure, OpenError, Tuning, list};
 
 /// A release reads this number in the mark's name before it touches anything, and stops if it does not know it.
-const FORMATS: FormatNumbers<u32> = FormatNumbers([2, 3, 4, 5, 5]);
+const FORMATS: FormatNumbers<u32> = FormatNumbers([2, 3, 4, 5, 5, 6]);
 const MARK_PREFIX: &str = "wrenfield-v";
 pub const DIRECTORY_FILE: &str = "directory";
 

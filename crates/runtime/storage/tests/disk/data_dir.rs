@@ -57,8 +57,8 @@ fn another_servers_or_groups_or_formats_directory_is_refused() {
         Some(OpenError::Unmarked(mark)) if mark.ends_with("wrenfield-v2.group-0000000000000001.server-1")
     ));
     assert!(matches!(
-        refusal("wrenfield-v6.group-0000000000000001.server-1"),
-        Some(OpenError::Failed(Failure::UnknownFormat { version: 6, .. }))
+        refusal("wrenfield-v7.group-0000000000000001.server-1"),
+        Some(OpenError::Failed(Failure::UnknownFormat { version: 7, .. }))
     ));
 }
 

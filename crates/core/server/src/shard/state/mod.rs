@@ -86,7 +86,7 @@ pub use self::{ledger::Command, memtable::Memtable, stage::Stage};
 use crate::{Gap, Summary, encoding};
 
 /// They cover the session snapshot too.
-const FORMATS: FormatNumbers<u8> = FormatNumbers([22, 23, 24, 25, 26]);
+const FORMATS: FormatNumbers<u8> = FormatNumbers([22, 23, 24, 25, 26, 27]);
 
 /// No true count or time is as great, so there is room to count on from any that is less, even in Parquet's signed
 /// numbers. At a million reports a second, it takes 146,000 years.
