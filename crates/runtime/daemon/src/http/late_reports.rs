@@ -33,8 +33,8 @@ pub async fn may_exist(
     let Ok(page) = ask::<server::Page>(caller, query, 0).await.map(Page::from) else {
         return true;
     };
-    let goes_on =
-        |last: &api::Report| last.seq + 1 < page.end && last.made_or_received() < dates.end;
-    (page.reports.iter()).any(|it| it.made.is_some_and(|made| dates.contains(&made)))
-        || page.reports.last().is_some_and(goes_on)
+    // Any report of the page may be urgent or have no date, so the last does not show how far the backlog has got.
+    let more_follow = (page.reports.last()).is_some_and(|last| last.seq + 1 < page.end);
+    let mut made = page.reports.iter().filter_map(|it| it.made);
+    made.any(|it| dates.contains(&it) || more_follow && it < dates.end)
 }

@@ -75,6 +75,9 @@ pub async fn of_session(
         let found = run.insert(DatedRun::find(&caller, session, dates, *from).await?);
         *from = found.span.first.max(*from);
     }
+    if query.made == Some(true) {
+        made.get_or_insert(WallTime(0)..WallTime(u64::MAX));
+    }
     let follows_loss = run.as_ref().and_then(|it| it.span.follows_loss);
     let mut pages = Pages {
         caller,
