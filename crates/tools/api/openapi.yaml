@@ -813,7 +813,7 @@ paths:
                   type: integer
                   format: int64
                   minimum: 1
-                  description: Only for a gateway that chooses its own number, as it must until the group has version 4. At most 60 more than the date in seconds.
+                  description: Only for a gateway that chooses its own number, as it must until the group has version 4. At most 60 more than the date in seconds, or one more than the session's last.
                 parts:
                   type: array
                   minItems: 1

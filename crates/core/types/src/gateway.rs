@@ -71,9 +71,10 @@ impl GatewayPart {
     pub const DATES_MS: std::ops::Range<u64> = 1_000_000_000_000..10_000_000_000_000;
 
     /// Of its `nth` report, if that is saved at `date`. No report is made after it arrives, whatever a phone's clock says.
+    /// The age is rounded down, as a vehicle's is, so that no report is dated before it was made.
     pub fn making(&self, nth: usize, date: WallTime) -> Making {
         let made = self.made.get(nth).copied().flatten().unwrap_or(date);
-        let age_s = date.0.saturating_sub(made.0).saturating_add(500) / 1000;
+        let age_s = date.0.saturating_sub(made.0) / 1000;
         Making {
             age_s: age_s.min(Making::MAX_AGE_S.into()) as u32,
             overtaken_by: 0,
@@ -135,7 +136,7 @@ pub enum PartOutcome {
     TryAgain(u32),
     /// The session belongs to the writer of this number, which nobody else is given.
     Claimed(#[serde(serialize_with = "since_v4::variant")] u32, Position),
-    /// The session has the part's bytes up to here, but they may be another's, or lost. This try has saved nothing.
+    /// The session may have the part's bytes before here, but they may be another's, or lost. This try has saved nothing.
     Doubtful(#[serde(serialize_with = "since_v4::variant")] Position),
 }
 

@@ -210,9 +210,14 @@ impl Request {
         }
     }
 
-    /// A late copy of one could undo a later hold.
-    pub fn is_a_release(&self) -> bool {
-        matches!(self, Self::Act { action, .. } if *action == Action::Release)
+    /// Leaves out the other vehicles.
+    pub fn retain(&mut self, keep: impl Fn(SessionId) -> bool) {
+        match self {
+            Self::Send(sending) => sending.vehicles.retain(|it| keep(it.0)),
+            Self::Act { vehicles, .. } => vehicles.retain(|it| keep(*it)),
+            Self::Follow { .. } => {}
+            Self::Relay { errands, .. } => errands.retain(|it| keep(it.session)),
+        }
     }
 }
 

@@ -180,7 +180,7 @@ pub enum Refusal {
     Workshop(#[serde(serialize_with = "since_v2::variant")] crate::WorkshopRefusal),
     /// A gateway's batch has a number for its writer that is 0, or more than this.
     #[error(
-        "`writer` must be from 1 to the group's date in seconds and a minute more, which is {0}; check the gateway's clock"
+        "`writer` must be from 1 to the group's date in seconds and a minute more, which is {0}; check the gateway's clock, or if the group issued that number, claim the session again"
     )]
     BadWriter(#[serde(serialize_with = "since_v2::variant")] u64),
     /// The root's [mandate](directory::Mandate) does not allow the setting. No group has one on version 1.

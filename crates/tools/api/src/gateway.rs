@@ -26,7 +26,7 @@ pub use keys::key_of_gateway as key_of;
 #[serde(deny_unknown_fields)]
 pub struct Batch {
     /// For a gateway that chooses its own number: it must rise with each run, and be at most 60 more than the date in
-    /// seconds. With `None`, the group issues one for each session.
+    /// seconds, or one more than the session's last. With `None`, the group issues one for each session.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub writer: Option<u32>,
     /// No session may come twice.

@@ -206,7 +206,7 @@ pub(crate) enum RequestBody {
         time_left: Option<Duration>,
         /// For a call that must reach every session: how many roots the caller knew of as it chose whom to call.
         roots: Option<u16>,
-        /// For a command that a later one could undo.
+        /// For a call that only one copy of may be carried out.
         once: Option<Once>,
     },
 }

@@ -37,12 +37,7 @@ pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
     if let (Call::Mail(request), LogId::Shard(shard)) = (&mut call, log)
         && let Some(bucket) = cx.layout().shards.get(&shard).map(|it| it.bucket)
     {
-        match request {
-            Request::Send(sending) => sending.vehicles.retain(|it| bucket.contains(it.0)),
-            Request::Act { vehicles, .. } => vehicles.retain(|it| bucket.contains(*it)),
-            Request::Follow { .. } => {}
-            Request::Relay { errands, .. } => errands.retain(|it| bucket.contains(it.session)),
-        }
+        request.retain(|it| bucket.contains(it));
     }
     // A restore may have taken the group back to before its upgrade.
     if let Call::Mail(Request::Follow { cursor, .. }) = &mut call

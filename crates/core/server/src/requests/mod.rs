@@ -5,6 +5,7 @@
 //!
 //! This is where a read enters the group, so it is where excess is cheapest to refuse, and where retries are limited.
 
+mod copies;
 mod mail;
 mod plan;
 mod registration;
@@ -22,6 +23,7 @@ use directory::{LogId, ServerId};
 use wire::ShardId;
 
 use self::{
+    copies::{Copies, SharedPermits},
     plan::{heirs, plan},
     registration::Registration,
     trail::{Step, Trail},
@@ -58,6 +60,7 @@ pub(crate) struct Requests {
     /// For reads. Each log has its own, so that one that is down leaves the others theirs.
     retries: BTreeMap<LogId, RetryBudget>,
     pub gate: QueryGate,
+    shared_permits: SharedPermits,
     /// Those that no round has begun for. They cannot join one that has, whose replies may be older than their calls.
     awaiting_status: Vec<RequestId>,
     status_rounds: usize,
@@ -78,6 +81,8 @@ struct Open {
     command: u64,
     permits: BTreeMap<LogId, Permit>,
     takes_permits_until: Duration,
+    /// The logs that it has been sent to under more than one.
+    renewed: BTreeSet<LogId>,
     unanswered: BTreeSet<LogId>,
     answered: BTreeSet<LogId>,
     /// For reports that lie before a split.
@@ -131,12 +136,15 @@ impl Requests {
             timeout
         };
         let (retry_at, give_up_at) = (cx.now, cx.now + timeout);
+        let sharing = (unanswered.iter()).filter(|_| Copies::of(&call) == Copies::ShareAPermit);
+        let permits = sharing.filter_map(|&log| Some((log, self.shared_permits.get(log, cx.now)?)));
         let mut open = Open {
             request,
             pass,
             roots: call.roots_to_reach(cx),
             command: self.last_call + 1,
-            permits: BTreeMap::new(),
+            permits: permits.collect(),
+            renewed: BTreeSet::new(),
             takes_permits_until: give_up_at,
             call,
             unanswered,
@@ -240,12 +248,14 @@ impl Requests {
                     && cx.now < open.takes_permits_until
                 {
                     let is_first = mem::replace(held, permit) == Permit::default();
+                    self.shared_permits.put(log, permit, cx.now);
                     // Whatever its caller is told, no copy may act after that.
                     open.give_up_at = open.give_up_at.max(cx.now + Permit::GOOD_FOR);
                     // No earlier copy can act, so the id stays, and other logs' permits are still taken.
                     if is_first {
                         return open.send(id, cx, rpc, |to| to == log);
                     }
+                    open.renewed.insert(log);
                     // Only a reply under the new permit shows that no copy can still use it.
                     let mut open = self.open.remove(&id).expect("it was found above");
                     self.last_call += 1;
@@ -256,6 +266,7 @@ impl Requests {
             }
             // Neither may pass for the answer to a command.
             (Reply::Delayed | Reply::ArchiveOverloaded, None) => return,
+            (reply, _) if open.renewed.contains(&log) => copies::without_refusals(reply, log),
             (reply, _) => reply,
         };
         if !open.unanswered.remove(&log) {
@@ -472,20 +483,6 @@ impl Call {
             .then(|| cx.layout().roots().count() as u16)
     }
 
-    fn can_undo_another(&self) -> bool {
-        matches!(
-            self,
-            Self::Revoke { .. }
-                | Self::ReplaceKey { .. }
-                | Self::Erase { .. }
-                | Self::Change(_)
-                | Self::Reinstate(_)
-                | Self::ClearAlarms(_)
-                | Self::MarkHistoryLost
-        ) || matches!(self, Self::AtShard(it) if matches!(**it, types::ShardRequest::Workshop(_)))
-            || matches!(self, Self::Mail(request) if request.is_a_release())
-    }
-
     fn is_for_every_prefix(&self) -> bool {
         matches!(
             self,
@@ -552,7 +549,7 @@ impl Open {
                     call: mail::part_for(&self.call, log, cx),
                     time_left,
                     roots: self.roots,
-                    once: self.call.can_undo_another().then(|| Once {
+                    once: (Copies::of(&self.call) != Copies::AreHarmless).then(|| Once {
                         command: self.command,
                         permit: self.permits.get(&log).copied().unwrap_or_default(),
                     }),

@@ -1,6 +1,6 @@
-//! Keeps a late copy of an operator's command from undoing those that came after it.
+//! Keeps a second copy of a call that writes from being carried out, and so from undoing a later call or belying an answer.
 //!
-//! A command is sent again until it is answered, and any copy may be held up for any time. So a leader carries one out
+//! A call is sent again until it is answered, and any copy may be held up for any time. So a leader carries one out
 //! only under a permit, which is good for its own term and a few seconds, and for that long it remembers its reply.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -33,16 +33,17 @@ impl Permits {
             return Ok(carry_out());
         };
         let until = now + Permit::GOOD_FOR;
-        if permit.term != term || permit.until <= now {
-            return Err(Permit { term, until });
-        }
         if now >= self.prune_at {
             self.replies.retain(|_, (until, _)| *until > now);
-            self.prune_at = until;
+            self.prune_at = now + Permit::GOOD_FOR / 4;
         }
         // What an earlier term drafted may never have been committed.
         let key = (log, term, origin.server.0, origin.run, command);
         let earlier = self.replies.remove(&key);
+        // A caller that waits for a slow commit needs no new permit to be told the same again.
+        if earlier.is_none() && (permit.term != term || permit.until <= now) {
+            return Err(Permit { term, until });
+        }
         let reply = earlier.map(|(_, reply)| reply).or_else(carry_out);
         self.replies
             .extend(reply.clone().map(|reply| (key, (until, reply))));

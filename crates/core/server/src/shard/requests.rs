@@ -117,13 +117,6 @@ impl Shard {
                 leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
             }
-            Call::AtShard(ref request) if let ShardRequest::Gateway(batch) = &**request => {
-                let answer = leader.judge_gateway(batch, requester.origin.server, &view);
-                let reply = Reply::Answer(answer);
-                leader.withhold(requester, ResponseBody::Reply { id, reply });
-                leader.propose_if_full(replica, cx, &mut load.counters);
-                return Ok(());
-            }
             Call::AtShard(ref request)
                 if let ShardRequest::RepeatEndings { recovery, endings } = &**request =>
             {
@@ -218,7 +211,8 @@ impl Shard {
                 return Ok(());
             }
             call => {
-                let (reign, draft) = ((log, replica.term()), || leader.carry_out(&call, &view, cx));
+                let (reign, via) = ((log, replica.term()), requester.origin.server);
+                let draft = || leader.carry_out(&call, via, &view, cx);
                 match (rpc.permits).carry_out(reign, requester.origin, once, cx.now, draft) {
                     Ok(Some(reply)) => {
                         leader.withhold(requester, ResponseBody::Reply { id, reply })

@@ -27,6 +27,7 @@ use super::{
     call::Call,
     caller::{Api, Caller},
     failure::{Failure, Reply, Unavailable},
+    mail_routing::ask_each,
     routing,
     session_path::Session,
 };
@@ -169,9 +170,7 @@ async fn relay(Extension(caller): Api, Json(Errands { vehicles }): Json<Errands>
             fetch,
         });
     }
-    let answer: mail::Answer = caller
-        .ask(Request::Mail(mail::Request::Relay { gateway, errands }))
-        .await?;
+    let answer = ask_each(&caller, mail::Request::Relay { gateway, errands }).await?;
     let unreadable = |_| {
         Failure::new(
             StatusCode::BAD_GATEWAY,
@@ -205,7 +204,8 @@ async fn mailbox(Extension(caller): Api, Session(session): Session) -> Reply {
         vehicles: vec![session],
         only_from: sender_of(&caller),
     };
-    ask(&caller, request).await
+    let answer: mail::Answer = caller.ask(Request::Mail(request)).await?;
+    Ok(Json(Commands::from(answer)).into_response())
 }
 
 async fn feed(
@@ -262,6 +262,5 @@ fn may_be_of_the_previous_release(headers: &HeaderMap) -> bool {
 }
 
 async fn ask(caller: &Caller, request: mail::Request) -> Reply {
-    let answer: mail::Answer = caller.ask(Request::Mail(request)).await?;
-    Ok(Json(Commands::from(answer)).into_response())
+    Ok(Json(Commands::from(ask_each(caller, request).await?)).into_response())
 }

@@ -73,9 +73,21 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
         async { (places, answer.await) }
     });
     let mut answers = stream::iter(Vec::from_iter(calls)).buffer_unordered(SHARDS_AT_A_TIME);
+    let mut too_early = 0;
     while let Some((places, answer)) = answers.next().await {
-        for (place, outcome) in places.into_iter().zip(answer?) {
-            outcomes[place] = outcome;
+        match answer? {
+            Ok(answer) => (places.into_iter().zip(answer)).for_each(|(at, it)| outcomes[at] = it),
+            // Other shards may have saved their parts.
+            Err(refusal) => {
+                if writer.is_none() {
+                    let fenced = PartOutcome::Fenced(0);
+                    places.iter().for_each(|at| outcomes[*at] = fenced);
+                }
+                too_early += places.len();
+                if too_early == outcomes.len() {
+                    return Err(refusal.into());
+                }
+            }
         }
     }
     answer(outcomes.into_iter().map(Outcome::from).collect())
@@ -120,16 +132,22 @@ fn check(parts: Vec<Part>, has_writer: bool, key: PublicKey) -> Result<Vec<Gatew
     parts.into_iter().map(check).collect()
 }
 
-/// A shard that cannot answer just now gives no outcomes, and the others' still count.
+/// A shard that cannot answer just now gives no outcomes, and the others' still count. The inner error says
+/// that every part's number is too far ahead.
 async fn ask(
     caller: Caller,
     shard: ShardId,
     batch: GatewayBatch,
-) -> Result<Vec<PartOutcome>, Failure> {
+) -> Result<Result<Vec<PartOutcome>, Refusal>, Failure> {
     let request = Request::AtShard(shard, ShardRequest::Gateway(batch).into());
-    match caller.ask(request).await {
-        Err(failure) if failure.is_transient() => Ok(Vec::new()),
-        outcomes => outcomes,
+    let failure = match caller.try_ask(request).await {
+        Ok(answer @ (Ok(_) | Err(Refusal::BadWriter(_)))) => return Ok(answer),
+        Ok(Err(refusal)) => Failure::from(refusal),
+        Err(why) => why.into(),
+    };
+    match failure.is_transient() {
+        true => Ok(Ok(Vec::new())),
+        false => Err(failure),
     }
 }
 

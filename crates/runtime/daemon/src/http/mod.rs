@@ -20,6 +20,7 @@ mod gateways;
 mod health_port;
 mod inherited_flags;
 mod late_reports;
+mod mail_routing;
 mod metrics;
 mod pipeline;
 mod queries;

@@ -4,6 +4,7 @@ pub mod commands;
 mod connections;
 mod deliveries;
 mod journal;
+mod last_saved;
 mod made_at;
 pub mod mqtt;
 mod published;
@@ -16,8 +17,8 @@ use authority::Name;
 use bytes::Bytes;
 
 pub use self::{
-    journal::Journal, made_at::MadeAt, published::Published, rejects::Rejects, saver::Saver,
-    trusted_root::TrustedRoot,
+    journal::Journal, last_saved::LastSaved, made_at::MadeAt, published::Published,
+    rejects::Rejects, saver::Saver, trusted_root::TrustedRoot,
 };
 
 pub struct Message {

@@ -16,7 +16,7 @@ use authority::Name;
 use wire::{MAX_REPORT_BYTES, Position, SessionId};
 
 use super::{
-    Journal, Message, Rejects,
+    Journal, LastSaved, Message, Rejects,
     journal::{Kept, Nth, Record, Sent},
 };
 use crate::{
@@ -28,6 +28,8 @@ use crate::{
 /// Each look-up asks every site, so a few dozen at once hide that.
 const LOOK_UPS_AT_A_TIME: usize = 32;
 const TELL_OF_A_STALL_EVERY: Duration = Duration::from_secs(10);
+/// No bridge uses a number before its time. So one that is further ahead than this is from a clock that was fast.
+const MAX_SKEW_S: u64 = 5;
 
 type Unsaved<'a> = BTreeMap<SessionId, VecDeque<(Nth, &'a Message)>>;
 
@@ -39,6 +41,7 @@ pub struct Saver {
     /// bridge could fence one that started after it.
     contested: HashMap<SessionId, u32>,
     pub journal: Journal,
+    last_saved: LastSaved,
     rejects: Rejects,
     /// Where the messages that may be saved twice are listed.
     pub doubts: Rejects,
@@ -57,12 +60,18 @@ impl Saver {
     pub const MAX_BYTES: usize = 352 << 10;
     pub const MAX_MESSAGES: usize = 4000;
 
-    pub fn new(group: Group, journal: Journal, [rejects, doubts]: [Rejects; 2]) -> Self {
+    pub fn new(
+        group: Group,
+        journal: Journal,
+        last_saved: LastSaved,
+        [rejects, doubts]: [Rejects; 2],
+    ) -> Self {
         Self {
             group,
             writer: await_second(times::now().0 / 1000 + 1),
             contested: HashMap::new(),
             journal,
+            last_saved,
             rejects,
             doubts,
             unanswered: HashSet::new(),
@@ -130,6 +139,7 @@ impl Saver {
     fn settle(&mut self, answered: Vec<SessionId>, settled: Vec<Nth>) -> anyhow::Result<()> {
         self.rejects.sync()?;
         self.doubts.sync()?;
+        self.last_saved.write()?;
         match answered.is_empty() && settled.is_empty() {
             true => Ok(()),
             false => self.journal.note(Record::Answered(answered, settled)),
@@ -138,6 +148,16 @@ impl Saver {
 
     fn writer_of(&self, session: &SessionId) -> u32 {
         *self.contested.get(session).unwrap_or(&self.writer)
+    }
+
+    /// The group would refuse its number for any session that does not have it yet.
+    fn allow_for_a_clock_that_was_fast(&mut self) {
+        if is_from_a_fast_clock(self.writer) {
+            for &session in self.positions.keys() {
+                self.contested.entry(session).or_insert(self.writer);
+            }
+            self.writer = await_second(times::now().0 / 1000 + 1);
+        }
     }
 
     fn save_all(&mut self, mut unsaved: Unsaved<'_>) -> anyhow::Result<()> {
@@ -151,6 +171,7 @@ impl Saver {
                 writeln!(io::stderr(), "{news}").ok();
                 said_at = Instant::now();
             }
+            self.allow_for_a_clock_that_was_fast();
             let writers = BTreeSet::from_iter(unsaved.keys().map(|it| self.writer_of(it)));
             let mut waits = Vec::new();
             for writer in writers {
@@ -274,11 +295,18 @@ impl Saver {
                 Outcome::Saved(at) => {
                     settled.extend(messages.drain(..part.reports.len()).map(|it| it.0));
                     self.positions.insert(session, at.into());
+                    self.last_saved.note(session, at.into());
                 }
                 // They go again under this bridge's own number.
                 Outcome::Fenced { .. } if self.is_resuming => messages.clear(),
                 Outcome::Gap(at) if part.reports.is_empty() => {
-                    self.positions.insert(session, at.into());
+                    let start = self.last_saved.start_of(session, at.into());
+                    self.positions.insert(session, start);
+                }
+                Outcome::Fenced { writer: seen }
+                    if part.reports.is_empty() && is_from_a_fast_clock(seen) =>
+                {
+                    self.contested.insert(session, seen.saturating_add(1));
                 }
                 // Another bridge may have this number too, and its report would be taken for a repeat of an equal one of ours.
                 Outcome::Fenced { writer: seen } if seen == writer => {
@@ -366,6 +394,10 @@ pub(super) fn session_of(
         answer if is_given_up(&answer) => Err("the vehicle's shard has been given up"),
         answer => answer?.ok_or(Message::NO_SUCH_VEHICLE),
     })
+}
+
+fn is_from_a_fast_clock(writer: u32) -> bool {
+    u64::from(writer) > times::now().0 / 1000 + MAX_SKEW_S
 }
 
 /// No number is used before its time, so that the next bridge to start has a later one. A clock that was set back is not waited for.

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     bridge::{
-        Journal, MadeAt, Published, Rejects, Saver, TrustedRoot,
+        Journal, LastSaved, MadeAt, Published, Rejects, Saver, TrustedRoot,
         commands::Relay,
         mqtt::{self, Topic},
     },
@@ -126,7 +126,9 @@ impl Mqtt {
             self.rejects
                 .with_added_extension(format!("{queue:016x}.journal"))
         });
-        let saver = Saver::new(group.clone(), Journal::open(&journal)?, lists);
+        let locked = Journal::open(&journal)?;
+        let last_saved = LastSaved::open(&journal.with_added_extension("positions"))?;
+        let saver = Saver::new(group.clone(), locked, last_saved, lists);
         let mut failures = None;
         if let Some((commands, results)) = self.commands.clone().zip(self.results.clone()) {
             let relay = Relay {

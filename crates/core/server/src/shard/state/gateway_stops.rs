@@ -16,6 +16,8 @@ use super::{session::Session, writers::Shared};
 const MAX_STOPS: usize = 32_768;
 /// The most that one takes in a checkpoint.
 const STOP_BYTES: u64 = 88;
+/// No key is 0. A stop under this tells a child, which has only half of them, that its parent's table was full.
+const OF_A_FULL_ANCESTOR: (SessionId, u64) = (SessionId(0), 0);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Stop {
@@ -61,9 +63,9 @@ impl Stops {
         self.0.is_empty()
     }
 
-    /// Whether it may have forgotten any.
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= MAX_STOPS
+    /// Whether it, or an ancestor's, may have forgotten any.
+    pub fn may_have_forgotten(&self) -> bool {
+        self.0.len() >= MAX_STOPS || self.0.contains_key(&OF_A_FULL_ANCESTOR)
     }
 
     pub fn of(&self, session: SessionId, key: Fingerprint) -> Option<Stop> {
@@ -86,6 +88,13 @@ impl Stops {
     pub(super) fn copy_to(&self, part: &mut Self, session: SessionId) -> u64 {
         let its = self.0.range((session, 0)..=(session, u64::MAX));
         part.0.extend(its.clone());
+        if self.may_have_forgotten() {
+            let never_displaced = Stop {
+                time: GroupTime(u64::MAX),
+                ..Stop::before_any_report(&Session::default())
+            };
+            part.0.insert(OF_A_FULL_ANCESTOR, never_displaced);
+        }
         its.count() as u64 * STOP_BYTES
     }
 }
@@ -123,6 +132,11 @@ mod tests {
         }
 
         assert_eq!(stops.0.len(), MAX_STOPS);
+        // Bug 4025.
+        let (mut child, mut grandchild) = (Stops::default(), Stops::default());
+        stops.copy_to(&mut child, session(5));
+        child.copy_to(&mut grandchild, session(6));
+        assert!(child.may_have_forgotten() && grandchild.may_have_forgotten());
         [0, 1].map(|time| stops.of(session(time), key).is_some())
     }
 }

@@ -50,6 +50,10 @@ impl Shared {
         })
     }
 
+    pub fn ends_before(self, seq: u64) -> bool {
+        self.last < seq
+    }
+
     pub fn covers(self, writer: u32, part: &GatewayPart) -> bool {
         writer != self.but_for
             && (part.expected).is_some_and(|it| (self.first..=self.last).contains(&it.next))

@@ -1,12 +1,15 @@
 //! How a leader raises and clears [alarms](crate::shard::state::alarms).
 
-use types::Alarm;
+use types::{Alarm, GatewayPart};
 use wire::{Position, SessionId, ShortSeq};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
     messages::{Packet, Reply},
-    shard::state::{Command, State, session::Session},
+    shard::state::{
+        Command, State,
+        session::{Session, spoilt},
+    },
 };
 
 /// A vehicle is further behind than this only if it rebooted while it sent a backlog. See
@@ -23,12 +26,15 @@ pub(super) fn implied_by(
     // A vehicle that has no position sends 0, and a receiver gives that for a preface.
     let says_one = opening.reports.0.is_empty() && opening.first.0 != 0;
     let next = count_beyond(session.position.next, opening.first).filter(|_| says_one)?;
-    let may_have_lost = state.unconfirmed_for(opening.session, session).is_some()
-        || Some(session.heard_from()) < state.last_loss();
-    may_have_lost.then(|| Position {
+    may_have_lost(opening.session, session, state).then(|| Position {
         next,
         ..Position::default()
     })
+}
+
+/// Whether the session has saved nothing since the shard may have lost reports.
+fn may_have_lost(id: SessionId, session: &Session, state: &State) -> bool {
+    state.unconfirmed_for(id, session).is_some() || Some(session.heard_from()) < state.last_loss()
 }
 
 /// The count that ends in `low` bits, unless that may be one that has yet to catch up with `saved`.
@@ -38,7 +44,32 @@ fn count_beyond(saved: u64, low: ShortSeq) -> Option<u64> {
 }
 
 impl Leader {
-    /// Call it only for the packet that commits a ticket. No replay does that, and tickets are metered. The vehicle
+    /// A gateway's part begins where the gateway was last told that the session stood. That counts only as its first word
+    /// after a possible loss, since at any other time it may have sent a part too early.
+    pub(super) fn raise_alarm_for_a_part(
+        &mut self,
+        part: &GatewayPart,
+        session: &Session,
+        view: &LeaderView<'_>,
+    ) {
+        let id = part.session;
+        let is_known = |at: Position| {
+            let alarm = view.state.alarms.of(id);
+            alarm.is_some_and(|it| {
+                it.found == { session.position }.next && it.acknowledged == at.next
+            })
+        };
+        if let Some(acknowledged) = part.expected.filter(|_| !part.is_a_claim())
+            && { session.position }.lacks_some_of(acknowledged)
+            && { session.position } != spoilt(acknowledged)
+            && may_have_lost(id, session, view.state)
+            && !is_known(acknowledged)
+        {
+            self.raise_alarm_if_behind(id, session, acknowledged, view);
+        }
+    }
+
+    /// For a vehicle, call it only for the packet that commits a ticket. No replay does that, and tickets are metered. The vehicle
     /// forgets `acknowledged` at that packet's ack, which waits for the same commit as the alarm.
     #[cold]
     pub(super) fn raise_alarm_if_behind(

@@ -1,9 +1,9 @@
 //! What a leader writes for a server or an operator, and not for a vehicle: nonce grants, rekeys, new keys,
-//! revocations and erasures.
+//! revocations and erasures. Gateways' batches and calls about mailboxes pass through here too.
 
 use std::mem;
 
-use directory::{Asked, Erasure, ErasureScope, GroupVersion};
+use directory::{Asked, Erasure, ErasureScope, GroupVersion, ServerId};
 use keys::WallTime;
 use types::{ShardAnswer, ShardRequest};
 use wire::{Fingerprint, Prefix, SessionId};
@@ -19,7 +19,13 @@ use crate::{
 
 impl Leader {
     /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
-    pub fn carry_out(&mut self, call: &Call, view: &LeaderView<'_>, cx: &Context) -> Option<Reply> {
+    pub fn carry_out(
+        &mut self,
+        call: &Call,
+        via: ServerId,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<Reply> {
         match *call {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
@@ -43,6 +49,9 @@ impl Leader {
                 if let Err(refusal) = self.replace_key(session, public_key, renew, view) {
                     return Some(Reply::Answer(Err(refusal)));
                 }
+            }
+            Call::AtShard(ref request) if let ShardRequest::Gateway(batch) = &**request => {
+                return Some(Reply::Answer(self.judge_gateway(batch, via, view)));
             }
             Call::ClearAlarms(session) => return self.clear_alarms(session, view),
             Call::AtShard(ref request) if let ShardRequest::Workshop(request) = &**request => {

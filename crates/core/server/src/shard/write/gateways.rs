@@ -9,41 +9,51 @@ use types::{BULK_LAG, GatewayBatch, GatewayPart, PartOutcome, ShardAnswer, Write
 use wire::{Position, SessionId};
 
 use super::{
-    leader::{Leader, LeaderView},
+    leader::{Arrival, Leader, LeaderView},
     writers::may_be_anothers,
 };
 use crate::{
-    Answer, Refusal,
+    Answer, Dropped, Refusal,
     overload::Class,
     shard::state::{
-        Command, Run, Stage,
-        entry::Record,
+        Command, Run,
         gateway_stops::{Stop, Stops},
         mail::Change,
         session::{Session, spoilt},
     },
 };
 
-/// A writer's number is at most the date in seconds, plus this. So no thief, and no wrong clock, can fence a gateway for long.
+/// A new writer's number is at most the date in seconds plus this, or else the session's next. So no thief can use up the
+/// numbers, and no wrong clock can leave a session with none.
 const MAX_WRITER_AHEAD_S: u64 = 60;
+/// In 2097. Clocks that are later still leave years of numbers to come.
+const MAX_DATE_S: u64 = 0xf000_0000;
 
 impl Leader {
     /// The answer must be withheld.
-    pub fn judge_gateway(
+    pub(super) fn judge_gateway(
         &mut self,
         batch: &GatewayBatch,
         via: ServerId,
         view: &LeaderView<'_>,
     ) -> Result<Answer, Refusal> {
-        let most = view.date.0 / 1000 + MAX_WRITER_AHEAD_S;
-        let mut numbers = batch.parts.iter().filter_map(|it| it.writer.number(batch));
-        if numbers.any(|it| !(1..=most).contains(&it.into())) {
-            return Err(Refusal::BadWriter(most));
+        (batch.parts.iter()).for_each(|it| view.index.prefetch(it.session));
+        // A number that suits some of its sessions was once good, so it does not fail the others' parts.
+        let is_bad = |part: &GatewayPart| {
+            let number = part.writer.number(batch);
+            let last = || self.last_writer(part, &self.session(part.session, view));
+            number.is_some_and(|it| it == 0 || is_early(it, view) && it - 1 > last())
+        };
+        if !batch.parts.is_empty() && batch.parts.iter().all(is_bad) {
+            return Err(Refusal::BadWriter(latest_number(view)));
         }
         self.update_admission(view);
-        (batch.parts.iter()).for_each(|it| view.index.prefetch(it.session));
         let (drafted, mut run) = (self.draft.bytes(), Vec::new());
-        let judge = |part| self.judge_part(batch, part, via, &mut run, view);
+        let judge = |part: &GatewayPart| {
+            let outcome = self.judge_part(batch, part, via, &mut run, view);
+            (self.refusals).note(part.session, refusal_in(outcome, view), via, view.date);
+            outcome
+        };
         let outcomes = batch.parts.iter().map(judge).collect();
         self.traffic.credit(via);
         if self.draft.bytes() == drafted && self.has_room(view) {
@@ -51,6 +61,11 @@ impl Leader {
             self.command(Command::NoOp, view);
         }
         Ok(Answer::OfShard(ShardAnswer::Parts(outcomes)))
+    }
+
+    fn last_writer(&self, part: &GatewayPart, session: &Session) -> u32 {
+        let stop = self.mail.stops().of(part.session, part.key);
+        session.writer().max(stop.map_or(0, |it| it.writer))
     }
 
     fn judge_part(
@@ -68,11 +83,12 @@ impl Leader {
         }
         let mut session = self.session(id, view);
         let mut stop = self.mail.stops().of(id, part.key);
-        let last_writer = session.writer().max(stop.map_or(0, |it| it.writer));
+        let last_writer = self.last_writer(part, &session);
         // With the date in it, a number is not issued again after a restore has lost the last one.
-        let date_s = view.date.0 / 1000;
-        let unused = date_s.max(u64::from(last_writer) + 1);
-        let writer = part.writer.number(batch).unwrap_or(unused as u32);
+        let date_s = (view.date.0 / 1000).min(MAX_DATE_S) as u32;
+        let unused = date_s.max(last_writer.saturating_add(1));
+        let writer = part.writer.number(batch).unwrap_or(unused);
+        let is_new_and_early = writer > last_writer && is_early(writer, view);
         let class = class_of(part);
         let may_wait = class != Class::Fresh && view.headroom.lag >= BULK_LAG;
         if may_wait || !view.headroom.fits(class, self.draft.bytes()) {
@@ -86,8 +102,14 @@ impl Leader {
             return PartOutcome::NotGiven;
         } else if session.revoked || view.is_given_up {
             return PartOutcome::Revoked;
-        } else if part.writer == Writer::Wanted && unused > date_s + MAX_WRITER_AHEAD_S {
-            return PartOutcome::TryAgain(1000);
+        } else if writer == 0 || is_new_and_early && writer != unused {
+            // An issued one is from a history that has been lost, and a new claim replaces it.
+            return match part.writer {
+                Writer::OfBatch => PartOutcome::TryAgain(1000),
+                Writer::Wanted | Writer::Issued(_) => PartOutcome::Fenced(last_writer),
+            };
+        } else if is_new_and_early && let Err(wait) = self.meter.take_early_number(id, view.now) {
+            return PartOutcome::TryAgain(wait.as_millis() as u32 + 1);
         } else if writer < last_writer || writer == last_writer && part.is_a_claim() {
             let fenced = PartOutcome::Fenced(last_writer);
             self.note_sharing(part, fenced, &session, view);
@@ -96,7 +118,7 @@ impl Leader {
             && unsaved(part, session.position).is_ok_and(|new| new.len() < part.reports.len())
         {
             // This gateway is not known to have written, so those reports may be a tracker's that only look alike.
-            return match self.mail.stops().is_full() && self.ledger.version >= GroupVersion::V4 {
+            return match self.may_have_forgotten_stops() {
                 true => PartOutcome::Doubtful(session.position),
                 false => PartOutcome::Conflict(session.position),
             };
@@ -117,16 +139,30 @@ impl Leader {
         if self.is_in_doubt(id, &session, view) {
             self.settle_doubt(id, &mut session, part.expected, view);
         }
+        self.raise_alarm_for_a_part(part, &session, view);
         let stop = stop.map(|it| self.allowing_for_losses(id, it, view));
         match new_reports(writer, part, &session, stop) {
             Ok(new) => self.save_part(part, new, session, (via, run), view),
-            Err(outcome) => {
+            Err(mut outcome) => {
+                // Its own reports may be among those that it found when its stop had been forgotten.
+                if let (PartOutcome::Conflict(at), Some(stop)) = (outcome, stop)
+                    && stop.at.next == 0
+                    && !part.reports.is_empty()
+                    && part.expected.is_some_and(|it| it.next < stop.resumed)
+                    && self.may_have_forgotten_stops()
+                {
+                    outcome = PartOutcome::Doubtful(at);
+                }
                 if writer == last_writer {
                     self.note_sharing(part, outcome, &session, view);
                 }
                 outcome
             }
         }
+    }
+
+    fn may_have_forgotten_stops(&self) -> bool {
+        self.mail.stops().may_have_forgotten() && self.ledger.version >= GroupVersion::V4
     }
 
     fn save_part(
@@ -137,7 +173,7 @@ impl Leader {
         (via, run): (ServerId, &mut Vec<u8>),
         view: &LeaderView<'_>,
     ) -> PartOutcome {
-        let (id, position, class) = (part.session, session.position, class_of(part));
+        let (id, class) = (part.session, class_of(part));
         if view.out_of_space {
             return PartOutcome::NOT_NOW;
         } else if let Some(wait) = self.meter.wait(id, view.now) {
@@ -147,20 +183,13 @@ impl Leader {
         let places = part.reports.len() - new.len()..;
         let made = (places.zip(new)).map(|(nth, it)| (part.making(nth, view.date), &it[..]));
         let (reports, count) = (Run::append_made(made, run), new.len() as u8);
-        session.position = reports.fold(position, Position::after);
-        self.meter.charge(id, reports, view.now);
-        if let Stage::Open { bucket, .. } = self.stage {
-            let (half, is_passing) = (bucket.half_of(id), class.is_passing(bytes_in(part), count));
-            (self.traffic).count(id, half, count, is_passing, false, view.now);
-        }
-        self.admission.waitlist.on_admitted(view.now);
-        self.withheld.next.has_bulk |= class == Class::Backlog;
-        self.draft.push(&Record::Reports {
-            session: id,
-            first_seq: position.next,
+        let arrival = Arrival {
             via,
-            reports,
-        });
+            class,
+            is_passing: class.is_passing(bytes_in(part), count),
+            is_falling_behind: false,
+        };
+        self.save_reports(id, &mut session, (reports, count), arrival, view);
         self.change(id, session);
         PartOutcome::Saved(session.position, count)
     }
@@ -240,6 +269,34 @@ impl Leader {
             };
             self.change_mail(Change::Stops(Stops::one(id, key, stop)), view);
         }
+    }
+}
+
+/// The greatest that any session may be given. Group time stands in for the date while clocks are slow.
+fn latest_number(view: &LeaderView<'_>) -> u64 {
+    (view.date.0.max(view.time.0) / 1000).min(MAX_DATE_S) + MAX_WRITER_AHEAD_S
+}
+
+fn is_early(writer: u32, view: &LeaderView<'_>) -> bool {
+    u64::from(writer) > latest_number(view)
+}
+
+/// What an operator is shown, as for a packet.
+fn refusal_in(outcome: PartOutcome, view: &LeaderView<'_>) -> Option<Dropped> {
+    match outcome {
+        PartOutcome::OverQuota(_) => Some(Dropped::OverQuota),
+        PartOutcome::Revoked => Some(Dropped::Revoked),
+        PartOutcome::TryAgain(_) if view.out_of_space => Some(Dropped::DiskFull),
+        PartOutcome::TryAgain(_) => Some(Dropped::Busy),
+        // Each of these tells the gateway what to do at once, or is not about this vehicle's own gateway.
+        PartOutcome::Saved(..)
+        | PartOutcome::Claimed(..)
+        | PartOutcome::Conflict(_)
+        | PartOutcome::Gap(_)
+        | PartOutcome::Passed(_)
+        | PartOutcome::Doubtful(_)
+        | PartOutcome::Fenced(_)
+        | PartOutcome::NotGiven => None,
     }
 }
 

@@ -13,7 +13,7 @@
 
 use std::{mem, time::Duration};
 
-use directory::Child;
+use directory::{Child, ServerId};
 use keys::{GroupTime, WallTime};
 use replication::CommitQueue;
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId};
@@ -42,7 +42,7 @@ use crate::{
     messages::{Forwarded, Packet, Requester, ResponseBody, Uncommitted, Verdict},
     overload::Class,
     shard::state::{
-        Command, Index, Ledger, Memtable, Stage, State,
+        Command, Index, Ledger, Memtable, Run, Stage, State,
         compression::Compression,
         entry::{Draft, Record},
         session::Session,
@@ -107,6 +107,14 @@ pub(crate) struct LeaderView<'a> {
     pub is_given_up: bool,
     /// It has yet to hear what its ancestors have lost.
     pub awaits_parent: bool,
+}
+
+/// How some reports came, for the measures of a shard's load.
+pub(super) struct Arrival {
+    pub via: ServerId,
+    pub class: Class,
+    pub is_passing: bool,
+    pub is_falling_behind: bool,
 }
 
 impl Leader {
@@ -456,30 +464,16 @@ impl Leader {
         }
         let saves = already_saved.is_some() && new > 0;
         if saves {
-            session.position = reports.fold(session.position, wire::Position::after);
             self.saw_stop_and_wait |= view.time <= session.heard_by();
-            self.meter.charge(id, reports, view.now);
-            if let Stage::Open { bucket, .. } = self.stage {
-                self.traffic.count(
-                    id,
-                    bucket.half_of(id),
-                    new,
-                    // Reports that have an age and yet are fresh were held on purpose, and so come steadily.
-                    class.is_passing(reports.0.len(), new)
-                        && !(class == Class::Fresh && reports.has_makings()),
-                    is_falling_behind,
-                    view.now,
-                );
-            }
-            self.admission.waitlist.on_admitted(view.now);
-            self.withheld.next.has_bulk |= class == Class::Backlog;
-            let via = requester.origin.server;
-            self.draft.push(&Record::Reports {
-                session: id,
-                first_seq: next,
-                via,
-                reports,
-            });
+            let arrival = Arrival {
+                via: requester.origin.server,
+                class,
+                // Reports that have an age and yet are fresh were held on purpose, and so come steadily.
+                is_passing: class.is_passing(reports.0.len(), new)
+                    && !(class == Class::Fresh && reports.has_makings()),
+                is_falling_behind,
+            };
+            self.save_reports(id, &mut session, (reports, new), arrival, view);
         }
         if new == 0 && already_saved.is_some() {
             let idle = crate::IdlePacket {
@@ -500,6 +494,41 @@ impl Leader {
             },
             None => Verdict::Gap { next },
         }
+    }
+
+    /// Drafts `count` reports as the session's next, whether a packet or a gateway has brought them. The caller must
+    /// [change](Self::change) the session.
+    #[inline]
+    pub(super) fn save_reports(
+        &mut self,
+        id: SessionId,
+        session: &mut Session,
+        (reports, count): (Run<'_>, u8),
+        arrival: Arrival,
+        view: &LeaderView<'_>,
+    ) {
+        let first_seq = session.position.next;
+        session.position = reports.fold(session.position, wire::Position::after);
+        self.meter.charge(id, reports, view.now);
+        if let Stage::Open { bucket, .. } = self.stage {
+            let (is_passing, is_behind) = (arrival.is_passing, arrival.is_falling_behind);
+            (self.traffic).count(
+                id,
+                bucket.half_of(id),
+                count,
+                is_passing,
+                is_behind,
+                view.now,
+            );
+        }
+        self.admission.waitlist.on_admitted(view.now);
+        self.withheld.next.has_bulk |= arrival.class == Class::Backlog;
+        self.draft.push(&Record::Reports {
+            session: id,
+            first_seq,
+            via: arrival.via,
+            reports,
+        });
     }
 
     /// Judges the held packets that were waiting for the one that got `verdict`.

@@ -19,12 +19,15 @@ const EARNED_BEFORE_RETRY: Duration = Duration::from_millis(500);
 const HANDSHAKE_EVERY: Duration = Duration::from_secs(4);
 /// Enough for a script that runs `wrenfield send` in a loop.
 const HANDSHAKE_BURST: u32 = 1000;
+/// As fast as the date rises, so no run of claims takes a session's number further ahead of it.
+const EARLY_NUMBER_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Meter {
     quota: Quota,
     /// Only the sessions whose buckets are not full, which for a usual vehicle lasts 5 ms a report.
     reports: BySession<TokenBucket>,
     handshakes: BySession<TokenBucket>,
+    early_numbers: BySession<TokenBucket>,
 }
 
 impl Meter {
@@ -33,6 +36,7 @@ impl Meter {
             quota,
             reports: BySession::default(),
             handshakes: BySession::default(),
+            early_numbers: BySession::default(),
         }
     }
 
@@ -79,6 +83,16 @@ impl Meter {
         bucket.spend(HANDSHAKE_EVERY, now);
     }
 
+    /// Allows a gateway's writer a new number that is ahead of the date, or says how long it must wait for one.
+    pub fn take_early_number(&mut self, session: SessionId, now: Duration) -> Result<(), Duration> {
+        let bucket = self.early_numbers.entry(session).or_default();
+        match bucket.owed(now) {
+            Duration::ZERO => bucket.spend(EARLY_NUMBER_EVERY, now),
+            wait => return Err(wait),
+        }
+        Ok(())
+    }
+
     /// So that a new device does not wait for what the last one used.
     pub fn forgive(&mut self, session: SessionId) {
         self.reports.remove(&session);
@@ -92,7 +106,11 @@ impl Meter {
             self.quota = quota;
             self.reports.clear();
         }
-        for buckets in [&mut self.reports, &mut self.handshakes] {
+        for buckets in [
+            &mut self.reports,
+            &mut self.handshakes,
+            &mut self.early_numbers,
+        ] {
             let used = buckets.len();
             buckets.retain(|_, bucket| !bucket.owed(now).is_zero());
             // Each tick walks the whole table, so it must not stay as large as its busiest moment made it.

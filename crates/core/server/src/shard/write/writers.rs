@@ -48,6 +48,7 @@ impl Leader {
         view: &LeaderView<'_>,
     ) {
         let next = session.position.next;
+        let stop = self.mail.stops().of(part.session, part.key);
         let news = match (outcome, part.expected) {
             _ if part.writer != Writer::OfBatch || self.ledger.version < GroupVersion::V4 => return,
             // Its process may start again with a later number, and repeat it.
@@ -55,6 +56,14 @@ impl Leader {
                 Shared::at(from.next, rival)
             }
             (PartOutcome::Saved(..), None) => Shared::at(next, 0),
+            // Only one process was given that position, and it has gone on since. So this is a late copy, which nobody awaits.
+            (PartOutcome::Passed(_), Some(from))
+                if next.saturating_sub(from.next) < session.saved_since_opening()
+                    && (stop.and_then(|it| it.shared))
+                        .is_none_or(|it| it.ends_before(from.next)) =>
+            {
+                return;
+            }
             (
                 PartOutcome::Conflict(at)
                 | PartOutcome::Gap(at)
@@ -64,7 +73,6 @@ impl Leader {
             ) if session.tenure() != Some(Tenure::Claimed) => Shared::at(at.next, 0),
             _ => return,
         };
-        let stop = self.mail.stops().of(part.session, part.key);
         let mut stop = stop.unwrap_or_else(|| Stop::before_any_report(session));
         let shared = Some(news.and(stop.shared, next));
         if std::mem::replace(&mut stop.shared, shared) != shared {
