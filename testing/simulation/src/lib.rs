@@ -20,6 +20,7 @@ mod event_queue;
 mod faults;
 mod fleet;
 mod frozen;
+mod gateways;
 mod growth;
 mod holdings;
 mod machine;
@@ -61,7 +62,7 @@ pub use splits::SplitStep;
 pub use stores::StoreFault;
 pub use storm::{
     Tally, Upheaval, flood, storm, storm_of_booted_restores, storm_of_restores, storms,
-    storms_of_alike_reports, storms_of_restores, storms_of_tails,
+    storms_of_alike_reports, storms_of_gateways, storms_of_restores, storms_of_tails,
 };
 pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};

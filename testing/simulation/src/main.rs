@@ -30,6 +30,11 @@ struct Options {
     // journal/tails-in-the-store.md.
     #[arg(long, conflicts_with_all = ["restores", "alike"])]
     tails: bool,
+    /// Have a gateway report too, amid more lagging links, slow disks and wrong clocks.
+    // Off by default, so that the other storms keep their faults. tests/storms.rs runs a few seeds. Turn it on after a change
+    // to gateways, or to how calls are repeated. See journal/a-call-has-one-answer.md.
+    #[arg(long, conflicts_with_all = ["restores", "alike", "tails"])]
+    gateways: bool,
     #[command(flatten)]
     trace: wrenfield_simulation::Trace,
 }
@@ -41,6 +46,7 @@ fn main() -> ExitCode {
         restores,
         alike,
         tails,
+        gateways,
         trace,
     } = Options::parse();
     if trace.on {
@@ -55,6 +61,7 @@ fn main() -> ExitCode {
     let storms = match restores {
         true => wrenfield_simulation::storms_of_restores,
         false if tails => wrenfield_simulation::storms_of_tails,
+        false if gateways => wrenfield_simulation::storms_of_gateways,
         false if alike => wrenfield_simulation::storms_of_alike_reports,
         false => wrenfield_simulation::storms,
     };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use directory::{LogId, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use server::{
@@ -10,7 +11,7 @@ use server::{
     Writer,
 };
 use wire::{Fingerprint, Position, PublicKey, SessionId, ShardId};
-use wrenfield_simulation::{Shape, SplitStep, World};
+use wrenfield_simulation::{Fault, Shape, SplitStep, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const DEPOT: PublicKey = PublicKey([1; 32]);
@@ -319,4 +320,226 @@ fn a_chosen_number_is_doubted_only_at_a_position_that_two_processes_may_have() {
     ));
     van.writer += 2;
     assert_eq!(van.send(DEPOT, Some(end), 1), PartOutcome::Doubtful(rivals));
+}
+
+impl Van {
+    fn request(&self, writer: Writer, expected: Option<Position>, reports: usize) -> Request {
+        let part = GatewayPart {
+            made: Vec::new(),
+            writer,
+            session: self.session,
+            key: Fingerprint::of(self.session, DEPOT),
+            expected,
+            reports: vec![self.report.clone(); reports],
+        };
+        let (writer, parts) = (self.writer, vec![part]);
+        let batch = ShardRequest::Gateway(GatewayBatch { writer, parts });
+        Request::AtShard(self.shard(), batch.into())
+    }
+
+    fn outcome_at(&mut self, server: ServerId, request: Request) -> PartOutcome {
+        match self.world.answer_at(server, request) {
+            Ok(Answer::OfShard(ShardAnswer::Parts(outcomes))) => outcomes[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The shard's leader, and a server that has no replica of it.
+    fn leader_and_outsider(&mut self) -> (ServerId, ServerId) {
+        let log = LogId::Shard(self.shard());
+        let holders = self.world.holders(log);
+        let mut servers = self.world.servers().into_iter();
+        let outsider = servers.find(|it| !holders.contains(it)).unwrap();
+        (self.world.leader_of(log).unwrap(), outsider)
+    }
+
+    fn hold_up(&mut self, from: ServerId, to: ServerId, lasts: Duration) {
+        self.world.inflict(Fault::Partition {
+            from: vec![from],
+            to: vec![to],
+            lasts,
+            one_way: true,
+            stalls: true,
+        });
+    }
+
+    fn set_clocks(&mut self, ahead_s: i64) {
+        for id in self.world.servers() {
+            self.world.inflict(Fault::WallClock(id, ahead_s));
+        }
+        self.world.run_for(Duration::from_secs(15));
+    }
+
+    fn summary(&mut self) -> server::Summary {
+        let (session, by_admin) = (self.session, true);
+        match self.world.read(Query::Summary { session, by_admin }) {
+            Ok(Answer::Summary(Some(it))) => it,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+/// Bug 4022.
+#[test]
+fn slow_commits_have_no_claim_fence_itself_and_hide_no_refusal() {
+    let mut van = Van::new(6);
+    for id in van.world.servers() {
+        (van.world).inflict(Fault::SlowDisk(id, Duration::from_millis(500)));
+    }
+    for _ in 0..5 {
+        let from = van.claim();
+        assert!(matches!(
+            van.send(DEPOT, Some(from), 1),
+            PartOutcome::Saved(_, 1)
+        ));
+    }
+    van.writer -= 1;
+    assert!(matches!(van.send(DEPOT, None, 0), PartOutcome::Fenced(_)));
+}
+
+/// Bug 4022.
+#[test]
+fn a_late_copy_of_a_claim_fences_nobody() {
+    let mut van = Van::new(7);
+    let (leader, outsider) = van.leader_and_outsider();
+    van.hold_up(outsider, leader, Duration::from_secs(20));
+    let claim = van.request(Writer::Wanted, None, 0);
+    let PartOutcome::Claimed(writer, from) = van.outcome_at(outsider, claim) else {
+        panic!("it is not claimed");
+    };
+
+    van.world.run_for(Duration::from_secs(30));
+
+    (van.writer, van.is_issued) = (writer, true);
+    assert_eq!(van.save(DEPOT, from, 1).next, 1);
+}
+
+/// Bug 4024. The first answer is held up, and a rival claims the van before the server has sent its second copy.
+#[test]
+fn a_part_is_not_saved_by_the_call_that_is_told_it_is_fenced() {
+    let mut van = Van::new(8);
+    let (leader, outsider) = van.leader_and_outsider();
+    let from = van.claim();
+    let question = van.request(Writer::Issued(van.writer), None, 0);
+    van.outcome_at(outsider, question);
+    van.hold_up(leader, outsider, Duration::from_secs(2));
+
+    let part = van.request(Writer::Issued(van.writer), Some(from), 1);
+    van.world.begin_asking_at(outsider, part);
+    van.world.run_for(Duration::from_millis(150));
+    let claim = van.request(Writer::Wanted, None, 0);
+    van.world.command_once_at(leader, claim);
+    let answer = van.world.await_answer();
+
+    assert_eq!(van.count(), 1);
+    assert!(
+        matches!(&answer, Ok(Answer::OfShard(ShardAnswer::Parts(it))) if matches!(it[0], PartOutcome::Saved(_, 1))),
+        "{answer:?}"
+    );
+}
+
+/// Bug 4023. The leader dies at each moment of a commit in turn.
+#[test]
+fn a_first_try_is_never_doubted_for_its_servers_own_repeat() {
+    let mut repeats = 0;
+    for after_ms in (0..60).step_by(4) {
+        let mut van = Van::new(9);
+        let (leader, outsider) = van.leader_and_outsider();
+        let from = van.ask(DEPOT);
+        // The second question makes any repeat from there doubtful.
+        let question = van.request(Writer::OfBatch, None, 0);
+        van.outcome_at(outsider, question);
+        van.hold_up(leader, outsider, TIMEOUT);
+
+        let part = van.request(Writer::OfBatch, Some(from), 1);
+        van.world.begin_asking_at(outsider, part);
+        van.world.run_for(Duration::from_millis(after_ms));
+        van.world.inflict(Fault::Kill(leader));
+
+        match van.world.await_answer() {
+            Ok(Answer::OfShard(ShardAnswer::Parts(it))) if it[0] == PartOutcome::NOT_NOW => {
+                repeats += van.count();
+            }
+            Ok(Answer::OfShard(ShardAnswer::Parts(it))) => {
+                assert!(matches!(it[0], PartOutcome::Saved(_, 1)), "{it:?}")
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(repeats > 0, "no repeat met its own report");
+}
+
+/// Bug 4023.
+#[test]
+fn a_late_copy_of_a_lone_processs_part_makes_no_later_repeat_doubtful() {
+    let mut van = Van::new(10);
+    let start = van.ask(DEPOT);
+    let one = van.save(DEPOT, start, 1);
+    let two = van.save(DEPOT, one, 1);
+    let three = van.save(DEPOT, two, 1);
+
+    assert_eq!(van.send(DEPOT, Some(one), 1), PartOutcome::Passed(three));
+
+    let four = van.save(DEPOT, three, 1);
+    assert_eq!(van.send(DEPOT, Some(three), 1), PartOutcome::Saved(four, 0));
+}
+
+/// Bug 4045.
+#[test]
+fn wrong_clocks_leave_a_gateway_its_number_and_one_new_claim_a_second() {
+    for error_s in [365 * 86_400, -3600] {
+        let mut van = Van::new(11);
+        van.set_clocks(error_s.max(0));
+        let from = van.claim();
+        van.set_clocks(error_s.min(0));
+
+        let (from, first) = (van.save(DEPOT, from, 1), van.writer);
+        assert_eq!(van.claim(), from);
+        assert_eq!(van.writer, first + 1);
+        van.save(DEPOT, from, 1);
+
+        if error_s > 0 {
+            let again = van.send_as(Writer::Wanted, DEPOT, None, 0);
+            assert!(matches!(again, PartOutcome::TryAgain(_)), "{again:?}");
+            van.world.run_for(Duration::from_secs(1));
+            let skipping = van.request(Writer::Issued(first + 3), None, 0);
+            let answer = van.world.answer_to(skipping);
+            assert!(matches!(answer, Err(server::Refusal::BadWriter(_))));
+            van.claim();
+            assert_eq!(van.writer, first + 2);
+        }
+    }
+}
+
+/// Bug 4026.
+#[test]
+fn a_part_from_beyond_a_loss_raises_an_alarm_and_no_other_gap_does() {
+    let mut van = Van::new(12);
+    let start = van.claim();
+    let one = van.save(DEPOT, start, 1);
+    let too_far = one.after(&van.report);
+    assert_eq!(van.send(DEPOT, Some(too_far), 1), PartOutcome::Gap(one));
+    assert!(!van.summary().perhaps_incomplete);
+
+    let snapshots = van.world.take_cold_copy();
+    van.world.run_until_whole(TIMEOUT);
+    let three = van.save(DEPOT, one, 2);
+    van.world.return_unnoticed_to(&snapshots);
+    van.world.run_until_whole(TIMEOUT);
+
+    assert_eq!(van.send(DEPOT, Some(three), 1), PartOutcome::Gap(one));
+    van.save(DEPOT, one, 1);
+    let summary = van.summary();
+    let alarm = summary.alarm.map(|it| (it.found, it.acknowledged));
+    assert_eq!((summary.perhaps_incomplete, alarm), (true, Some((1, 3))));
+}
+
+#[test]
+fn an_operator_is_shown_why_a_gateways_part_was_refused() {
+    let mut van = Van::new(13);
+    let (from, session) = (van.claim(), van.session);
+    van.world.answer_to(Request::Revoke { session }).unwrap();
+    assert_eq!(van.send(DEPOT, Some(from), 1), PartOutcome::Revoked);
+    let why = van.summary().last_refusal.map(|it| it.why);
+    assert_eq!(why, Some(server::Dropped::Revoked));
 }

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use directory::{LogId, ServerId};
-use server::{Answer, KeyRecord, Query, Request};
+use server::{
+    Answer, KeyRecord, Query, Request,
+    mail::{self, Action},
+};
 use wire::{Fingerprint, SessionId};
 use wrenfield_simulation::{Fault, Shape, World};
 
@@ -21,8 +24,8 @@ fn whole() -> (World, LogId) {
     (world, log)
 }
 
-/// Returns the leader, which has yet to get the first copy.
-fn carry_out_with_a_late_copy(world: &mut World, log: LogId, request: Request) -> ServerId {
+/// Returns the leader, and a server whose frames to it are held up.
+fn hold_up_a_caller(world: &mut World, log: LogId) -> (ServerId, ServerId) {
     let (leader, holders) = (world.leader_of(log).unwrap(), world.holders(log));
     let mut others = world.servers().into_iter();
     let caller = others.find(|it| !holders.contains(it)).unwrap();
@@ -33,6 +36,12 @@ fn carry_out_with_a_late_copy(world: &mut World, log: LogId, request: Request) -
         one_way: true,
         stalls: true,
     });
+    (leader, caller)
+}
+
+/// Returns the leader, which has yet to get the first copy.
+fn carry_out_with_a_late_copy(world: &mut World, log: LogId, request: Request) -> ServerId {
+    let (leader, caller) = hold_up_a_caller(world, log);
     let is_done = |it| matches!(it, Ok(Answer::WaitingFor(logs)) if Vec::is_empty(&logs));
     assert!((0..3).any(|_| is_done(world.answer_at(caller, request.clone()))));
     leader
@@ -133,4 +142,78 @@ fn a_control_leader_that_is_cut_off_confirms_no_change_though_its_directory_show
     });
 
     assert!(!is_confirmed(&mut world));
+}
+
+fn with_commands() -> (World, LogId) {
+    let (mut world, log) = whole();
+    world.take_commands();
+    world.push_reports(0, 1);
+    world.run_until_acked(seconds(10));
+    world.run_until_whole(seconds(30));
+    (world, log)
+}
+
+fn send(world: &mut World) -> mail::Request {
+    let sending = world.sign_command([0], "", b"unlock", seconds(3600));
+    mail::Request::Send(sending.into())
+}
+
+/// Returns the answer, which the leader's first copy is yet to follow.
+fn call_with_a_late_copy(world: &mut World, log: LogId, request: mail::Request) -> mail::Answer {
+    let (_, caller) = hold_up_a_caller(world, log);
+    match world.answer_at(caller, Request::Mail(request)) {
+        Ok(Answer::Mail(answer)) => answer,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Bug 4024.
+#[test]
+fn a_late_copy_of_a_refused_command_is_not_queued_once_there_is_room() {
+    let (mut world, log) = with_commands();
+    for _ in 0..mail::MAX_PENDING {
+        let request = send(&mut world);
+        world.call_mailboxes(request);
+    }
+    let request = send(&mut world);
+    let answer = call_with_a_late_copy(&mut world, log, request);
+    assert_eq!(answer.outcomes[0].refused, Some(mail::Refused::MailboxFull));
+    let first = world.act_on(0, Action::Look, None).commands[0].heading.id;
+    world.act_on(0, Action::Cancel, Some(first));
+
+    world.run_for(LATE_BY + seconds(5));
+
+    let commands = world.act_on(0, Action::Look, None).commands;
+    assert_eq!(commands.len(), mail::MAX_PENDING);
+}
+
+/// Bug 4024.
+#[test]
+fn a_late_copy_of_a_gateways_fetch_offers_no_command_that_was_sent_afterwards() {
+    let (mut world, log) = with_commands();
+    let (session, gateway) = (world.session_of(0), String::from("depot"));
+    let public_key = Fingerprint::of(session, keys::key_of_gateway(&gateway));
+    let replace = Request::ReplaceKey {
+        session,
+        public_key,
+    };
+    world.answer_to(replace).unwrap();
+    let errands = vec![mail::Errand {
+        session,
+        receipt: None,
+        fetch: true,
+    }];
+    let answer = call_with_a_late_copy(&mut world, log, mail::Request::Relay { gateway, errands });
+    assert_eq!(
+        (answer.outcomes[0].refused, answer.fetched.len()),
+        (None, 0)
+    );
+    let request = send(&mut world);
+    let id = world.call_mailboxes(request).outcomes[0].commands[0]
+        .heading
+        .id;
+
+    world.run_for(LATE_BY + seconds(5));
+
+    assert_eq!(world.act_on(0, Action::Cancel, Some(id)).refused, None);
 }

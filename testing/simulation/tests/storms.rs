@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use wrenfield_simulation::{Shape, Trace, flood, storm, storms, storms_of_alike_reports};
+use wrenfield_simulation::{
+    Shape, Trace, flood, storm, storms, storms_of_alike_reports, storms_of_gateways,
+};
 
 #[test]
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
@@ -81,6 +83,16 @@ fn so_they_do_when_reports_are_nearly_all_alike() {
         "replay one with `--alike`: {failures:#?}"
     );
     assert!(tally.reports > 0, "nothing was tested: {tally:?}");
+}
+
+#[test]
+fn a_gateway_saves_each_report_once_and_is_told_nothing_false_whatever_the_faults() {
+    let (tally, failures) = storms_of_gateways(0..12, Trace::default());
+    assert!(
+        failures.is_empty(),
+        "replay one with `--gateways`: {failures:#?}"
+    );
+    assert!(tally.gateways_reports > 0, "nothing was tested: {tally:?}");
 }
 
 #[test]
