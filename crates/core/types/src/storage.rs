@@ -162,6 +162,26 @@ pub enum ProbeStep {
     },
 }
 
+impl ProbeStep {
+    /// Whether it leaves something in the store that servers or a restore will go by. The others only test or read it.
+    pub fn leaves_a_note(&self) -> bool {
+        match self {
+            Self::Mark | Self::CallRoll { .. } | Self::Claim | Self::Leave => true,
+            Self::FindRestore { next_root, .. } => next_root.is_some(),
+            Self::Write
+            | Self::Read { .. }
+            | Self::Delete
+            | Self::Destroy
+            | Self::Compare { .. }
+            | Self::Verify { .. }
+            | Self::Awaited { .. }
+            | Self::Recall { .. }
+            | Self::FindMove { .. }
+            | Self::RecallKeys { .. } => false,
+        }
+    }
+}
+
 /// A move away from a store, which the group has not used since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {

@@ -151,6 +151,7 @@ impl Process {
     pub fn follow_access(&self, server: &server::Server) -> Arc<http::Access> {
         let access = http::Access::new(self.holder.clone(), server.directory().clone());
         let access = Arc::new(access.with_redirects(server.redirects().clone()));
+        access.follow_date(server.date());
         self.api.follow(access.clone());
         access
     }

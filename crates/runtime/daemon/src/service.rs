@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use crate::{
     Error, clock,
     handshakes::Workers,
-    http::{Access, Call, Responder, Snapshot, Unavailable},
+    http::{Access, Call, Knowledge, Responder, Snapshot},
     inbox::Input,
     mesh::{self, Members, Mesh, copies},
     pacer::NextTurn,
@@ -21,6 +21,9 @@ use crate::{
 
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
+
+/// The control group gives the date well within this. If it cannot, a server must go by its own clock.
+const AWAIT_THE_DATE_FOR: Duration = Duration::from_secs(3);
 
 pub enum Ended {
     Stopped,
@@ -40,7 +43,8 @@ pub struct Service<'p> {
     out: Outbox,
     inputs: Vec<Input>,
     arrivals: Arrivals,
-    unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
+    unanswered: HashMap<RequestId, Unanswered>,
+    started_at: Duration,
     requests: u64,
     turns: u64,
     turn_ended_at: Duration,
@@ -50,6 +54,11 @@ pub struct Service<'p> {
     /// How often it has been told to stop.
     stop_signals: u32,
     failure: Option<storage::Failure>,
+}
+
+struct Unanswered {
+    responder: Responder<Result<Answer, Refusal>>,
+    is_open_to_an_ended_key: bool,
 }
 
 impl<'p> Service<'p> {
@@ -110,6 +119,7 @@ impl<'p> Service<'p> {
             inputs: Vec::new(),
             arrivals: Arrivals::default(),
             unanswered: HashMap::new(),
+            started_at: clock::now(),
             requests: 0,
             turns: 0,
             turn_ended_at: Duration::ZERO,
@@ -248,14 +258,17 @@ impl<'p> Service<'p> {
 
     fn on_call(&mut self, call: Call, now: Duration) {
         self.refresh_access();
-        if let Err(why) = call.check(&self.access, self.server.date()) {
+        let knowledge = Knowledge {
+            of_its_group: self.server.knows_its_group(),
+            of_revocations: self.server.knows_revocations(),
+            awaits_the_date: self.server.date().is_none()
+                && now < self.started_at + AWAIT_THE_DATE_FOR,
+        };
+        if let Err(why) = call.check(&self.access, knowledge) {
             return call.refuse(why);
         }
+        let is_open_to_an_ended_key = call.is_open_to_an_ended_key(&self.access);
         match call {
-            // The server sees to this for the commands that it carries out.
-            Call::ProbeArchive(..) if !self.server.may_take_commands() => {
-                call.refuse(Unavailable::NotCurrent)
-            }
             Call::Ask(Request::InitialVoters, responder) if self.process.has_run.is_known() => {
                 responder.answer(Err(Refusal::HasRun))
             }
@@ -266,7 +279,11 @@ impl<'p> Service<'p> {
                 }
                 self.requests += 1;
                 let id = RequestId(self.requests);
-                self.unanswered.insert(id, responder);
+                let unanswered = Unanswered {
+                    responder,
+                    is_open_to_an_ended_key,
+                };
+                self.unanswered.insert(id, unanswered);
                 self.server
                     .on_request(now, id, request, time_left, &mut self.out);
             }
@@ -328,6 +345,12 @@ impl<'p> Service<'p> {
             || self.access.redirects != *self.server.redirects()
         {
             self.access = self.process.follow_access(&self.server);
+            // Or a call that was made while the server was cut off would be sent once its links are up.
+            for (&id, it) in &self.unanswered {
+                if !it.is_open_to_an_ended_key && it.responder.is_refused_by(&self.access) {
+                    self.server.abandon(id, &mut self.out);
+                }
+            }
         }
         self.access.follow_date(self.server.date());
     }
@@ -388,11 +411,10 @@ impl<'p> Service<'p> {
         }
         self.workers.submit(handshakes);
         for (id, answer) in answers.drain(..) {
-            let responder = self
+            let Unanswered { responder, .. } = self
                 .unanswered
                 .remove(&id)
                 .expect("each request gets one answer");
-            // The list may have come while the request was under way, as it does just after a start.
             match answer {
                 Ok(
                     data @ (Answer::Reports(_)

@@ -1,8 +1,9 @@
-//! A client knows a server by its address alone, and will take an answer from any of the group's
-//! that has not been revoked.
+//! A client that knows a server by its address alone will take an answer from any of the group's that has not been
+//! revoked. One that asks a particular server takes only that one's, since another may have been given its address.
 
 use std::sync::Arc;
 
+use directory::ServerId;
 use rustls::{
     CertificateError, DigitallySignedStruct, Error, SignatureScheme,
     client::{
@@ -20,6 +21,7 @@ pub struct AnyServer {
     pub verifier: Arc<WebPkiServerVerifier>,
     pub revoked: Revoked,
     pub group: u64,
+    pub only: Option<ServerId>,
 }
 
 impl ServerCertVerifier for AnyServer {
@@ -55,6 +57,14 @@ impl ServerCertVerifier for AnyServer {
                 "it is of group {:016x}, and not {:016x}; if that group has taken this one's place by a restore, copy its \
                  admin/{GROUP_FILE} into this credentials folder",
                 server.group, self.group
+            )));
+        }
+        if let Some(wanted) = self.only
+            && server.identity != Identity::Server(wanted)
+        {
+            let (_, found) = server.identity.role_and_name();
+            return Err(Error::General(format!(
+                "server {found} has that address, and not server {wanted}"
             )));
         }
         Ok(verified)

@@ -20,12 +20,10 @@ use crate::{
     Health, InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal,
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
     Summary, UnsafeRecovery, Vehicle,
-    any_server::AnyServer,
-    connections::IDLE_TIMEOUT,
     fallbacks::Silences,
     feed,
     limiter::{Lane, Limiter, lane_of},
-    names::Names,
+    pools::{Pool, Pools},
     runtime::Runtime,
     share::Share,
     vehicles::{VehiclePage, VehiclesQuery},
@@ -43,6 +41,9 @@ pub const VERSION_HEADER: &str = "wrenfield-group-version";
 /// The name and value of a header. See [`Client::without_awaiting_backups`].
 pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 
+/// Offered by ALPN beside `http/1.1`. See [`Client::for_an_operator`].
+pub const OPERATORS_PROTOCOL: &[u8] = b"wrenfield-operator";
+
 /// Calls one server. Clones share their open connections, and may be used from many threads at once.
 ///
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
@@ -51,7 +52,8 @@ pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 /// Beyond 128 at a server, a read waits for a connection, and more are dialled quickly only while answers are prompt.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::Client,
+    pool: Pool,
+    pools: Arc<Pools>,
     /// Clones share connections, so none may depend on a runtime that can stand idle.
     runtime: Arc<Runtime>,
     address: Arc<str>,
@@ -59,7 +61,6 @@ pub struct Client {
     silences: Arc<Silences>,
     timeout: Duration,
     limiter: Arc<Limiter>,
-    names: Arc<Names>,
     is_patient: bool,
     /// When its credentials do.
     expires: Option<WallTime>,
@@ -70,30 +71,27 @@ impl Client {
     /// `address` is a server's API address, as `host:port`. Nothing is dialled until the first call.
     /// If the host has several addresses, calls go to the first at which a server answers, until one gets no answer.
     pub fn new(credentials: &Credentials, address: impl ToString) -> Self {
-        let mut tls = credentials.dialling();
-        let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
-        tls.dangerous()
-            .set_certificate_verifier(Arc::new(AnyServer {
-                verifier,
-                revoked,
-                group: credentials.group,
-            }));
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls)
-            .no_proxy()
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()
-            .expect("the settings are valid");
+        Self::with_pools(credentials, address, false)
+    }
+
+    /// Likewise, for a program that makes a few calls for an admin, or for a server's own machine. A server that is short
+    /// of CPU takes its connections apart from those of readers, however many they dial.
+    pub fn for_an_operator(credentials: &Credentials, address: impl ToString) -> Self {
+        Self::with_pools(credentials, address, true)
+    }
+
+    fn with_pools(credentials: &Credentials, address: impl ToString, is_operators: bool) -> Self {
+        let pools = Arc::new(Pools::new(credentials.clone(), is_operators));
         let limiter = Arc::new(Limiter::new());
         Self {
-            http,
+            pool: pools.of(None),
+            pools,
             runtime: Arc::new(Runtime::new()),
             address: address.to_string().into(),
             fallbacks: Arc::default(),
             silences: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             limiter,
-            names: Arc::default(),
             is_patient: false,
             expires: credentials.holder().scope.limits().expires,
             awaits_backups: true,
@@ -105,6 +103,18 @@ impl Client {
     pub fn at(&self, address: impl ToString) -> Self {
         Self {
             address: address.to_string().into(),
+            pool: self.pools.of(None),
+            ..self.clone()
+        }
+    }
+
+    /// Likewise, but it calls nobody who lacks the certificate of server `id`. Use it wherever it matters which server has
+    /// answered, since the address of one that is down may have gone to another.
+    #[must_use]
+    pub fn at_server(&self, id: ServerId, address: impl ToString) -> Self {
+        Self {
+            address: address.to_string().into(),
+            pool: self.pools.of(Some(id)),
             ..self.clone()
         }
     }
@@ -715,7 +725,7 @@ impl Client {
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("https://{}/v1/{path}", self.address);
-        let (request, (name, value)) = (self.http.request(method, url), NO_WAIT_HEADER);
+        let (request, (name, value)) = (self.pool.http.request(method, url), NO_WAIT_HEADER);
         match self.awaits_backups {
             true => request,
             false => request.header(name, value),
@@ -777,7 +787,7 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let request = request.header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
-        let (names, host_port) = (self.names.clone(), self.address.clone());
+        let (names, host_port) = (self.pool.names.clone(), self.address.clone());
         let exchange = async move {
             let (http, request) = request.build_split();
             let mut request = request?;
@@ -788,7 +798,7 @@ impl Client {
         };
         let exchange = receive(exchange, timeout, may_trickle.then_some(self.timeout));
         let exchanged = self.runtime.run(exchange).await;
-        let exchanged = exchanged.inspect_err(|_| self.names.forget(&self.address));
+        let exchanged = exchanged.inspect_err(|_| self.pool.names.forget(&self.address));
         let (status, body) = exchanged.map_err(|error| match root_cause(&error) {
             // TLS refuses such a certificate, often with nothing but a closed connection.
             _ if self.has_expired() => Error::Expired,

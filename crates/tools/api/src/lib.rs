@@ -24,6 +24,7 @@ mod issuance;
 mod limiter;
 mod names;
 mod outcome;
+mod pools;
 pub mod relay;
 mod runtime;
 mod scope;
@@ -38,7 +39,7 @@ pub use bodies::{
     Progress, PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery,
     Replicas, Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
-pub use client::{Client, NO_WAIT_HEADER, TIMEOUT_HEADER, VERSION_HEADER};
+pub use client::{Client, NO_WAIT_HEADER, OPERATORS_PROTOCOL, TIMEOUT_HEADER, VERSION_HEADER};
 pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;

@@ -70,6 +70,16 @@ impl Scope {
         scope
     }
 
+    /// One that reaches every vehicle and report, and lasts as long as this one.
+    #[must_use]
+    pub fn over_the_whole_fleet(&self) -> Self {
+        let limits = Limits {
+            regions: None,
+            ..self.limits.clone()
+        };
+        Self::new(limits, None)
+    }
+
     /// The lowest sequence number that it reaches of a session, if it reaches that at all.
     pub fn first_report(&self, session: SessionId) -> u64 {
         if self.first_reports.is_empty() {

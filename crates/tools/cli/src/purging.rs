@@ -67,7 +67,8 @@ fn see_to_earlier_versions(
         .archive
         .as_ref()?
         .url_in(status.layout.region_of_server(leader)?)?;
-    let deleted = delete_those_awaited(&group.at(status.layout.members.get(&leader)?), shard, url);
+    let server = group.at(leader, status.layout.members.get(&leader)?);
+    let deleted = delete_those_awaited(&server, shard, url);
     deleted.err().map(|why| why.to_string())
 }
 

@@ -211,7 +211,7 @@ impl orders::Servers for Group {
         };
         let status = self.ask(Client::status).ok()?;
         let leader = leader_in(&status)?;
-        let there = self.at(status.layout.members.get(&leader)?);
+        let there = self.at(leader, status.layout.members.get(&leader)?);
         if let Ok(directory) = there.with_timeout(PROBE_TIMEOUT).directory() {
             return Some((leader, directory));
         }

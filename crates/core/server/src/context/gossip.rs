@@ -38,6 +38,8 @@ pub(crate) struct Gossip {
     started_empty: bool,
     /// The first peers to have shown that they know nothing that we do not.
     matched: BTreeSet<ServerId>,
+    /// Whether a peer in another site has. A site's servers go down and come back together, having missed the same news.
+    has_matched_afar: bool,
     /// The first version that the control group told this process was current.
     confirmed_version: Option<u64>,
     /// When a backup last brought news of credentials, and the first peers that have since shown that they have it.
@@ -61,6 +63,7 @@ impl Gossip {
             given: Default::default(),
             changed: true,
             matched: BTreeSet::new(),
+            has_matched_afar: false,
             confirmed_version: None,
             spreading: None,
             in_touch_until: Duration::ZERO,
@@ -102,9 +105,10 @@ impl Gossip {
 
     /// `header` came with an answer to this process. No other frame shows what its sender knows *now*: it
     /// may have been queued for our last process, before a revocation.
-    pub fn compare_with(&mut self, peer: ServerId, header: &Header) {
+    pub fn compare_with(&mut self, peer: ServerId, is_afar: bool, header: &Header) {
         let matches = !self.differs_from(header)
             && (header.directory_version > 0 || self.directory.version == 0);
+        self.has_matched_afar |= matches && is_afar;
         if matches && self.matched.len() < PEERS_TO_MATCH {
             self.matched.insert(peer);
         }
@@ -157,9 +161,9 @@ impl Gossip {
             .is_some_and(|version| version <= self.directory.version)
     }
 
-    /// Whether it knows enough of who has been revoked to take commands. Its own disk or a peer's word is
-    /// enough, since some commands are what mends the control group.
-    pub fn may_take_commands(&self) -> bool {
+    /// Whether its directory is more than the founding file's word, though it may be old. That must do for the few
+    /// calls that mend a group with no quorum.
+    pub fn knows_its_group(&self) -> bool {
         !self.started_empty || !self.matched.is_empty() || self.is_confirmed()
     }
 
@@ -185,10 +189,11 @@ impl Gossip {
         now < self.in_touch_until || self.directory.version == 0
     }
 
-    /// Giving out reports needs two peers' word. A server that began with nothing needs the control group's,
-    /// since the peers that it met may have done so too.
-    pub fn may_serve_data(&self) -> bool {
-        self.is_confirmed() || self.matched.len() >= PEERS_TO_MATCH && !self.started_empty
+    /// Whether it has caught up with who has been revoked, and so may act on a caller's word. That needs two peers' word.
+    /// A server that began with nothing needs the control group's, since the peers that it met may have done so too.
+    pub fn knows_revocations(&self) -> bool {
+        let has_matched = self.matched.len() >= PEERS_TO_MATCH && self.has_matched_afar;
+        self.is_confirmed() || has_matched && !self.started_empty
     }
 
     /// A copy for a peer that has asked, unless too many have just had one. It is a patch if we have any of its `bases`.
@@ -354,6 +359,25 @@ fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
 mod tests {
     use super::*;
     use crate::test_group::{finalised, founding, of_the_previous_release, restored};
+
+    /// Bug 4060.
+    #[test]
+    fn neither_its_own_disk_nor_its_own_site_can_tell_a_server_who_has_been_revoked() {
+        let saved = Directory {
+            version: 9,
+            ..founding()
+        };
+        let mut gossip = Gossip::new(founding(), Some(saved), Vec::new());
+        let mut same = Header::default();
+        gossip.describe(&mut same);
+
+        let knows = [(2, false), (3, false), (4, true)].map(|(peer, is_afar)| {
+            gossip.compare_with(ServerId(peer), is_afar, &same);
+            gossip.knows_revocations()
+        });
+
+        assert_eq!(knows, [false, false, true]);
+    }
 
     #[test]
     fn only_the_root_finalises_an_upgrade() {

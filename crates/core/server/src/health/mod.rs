@@ -104,7 +104,7 @@ impl HealthMonitor {
         };
         let now = cx.now;
         // The answers also show whether our list of revocations is current.
-        if cx.stamp().is_none() || !cx.gossip.may_serve_data() {
+        if cx.stamp().is_none() || !cx.gossip.knows_revocations() {
             let mut peers = cold_start::servers_to_ask(cx.me, cx.layout());
             peers.extend(self.has_time);
             self.ask_time(peers, cx, rpc);

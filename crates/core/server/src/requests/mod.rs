@@ -24,7 +24,7 @@ use wire::ShardId;
 
 use self::{
     copies::{Copies, SharedPermits},
-    plan::{heirs, plan},
+    plan::{heirs, is_the_roots_removal, plan},
     registration::Registration,
     trail::{Step, Trail},
     witnesses::Witnesses,
@@ -190,6 +190,14 @@ impl Requests {
         logs.iter()
             .for_each(|log| self.retries.entry(*log).or_default().on_first_try());
         Ok(Some(pass))
+    }
+
+    /// Makes no more calls for a request. Those that have been sent may still act.
+    pub fn abandon(&mut self, request: RequestId, cx: &Context, out: &mut Outbox) {
+        let is_it = |open: &Open| open.request == request && open.sharers.is_empty();
+        for (_, open) in Vec::from_iter(self.open.extract_if(.., |_, open| is_it(open))) {
+            self.close(open, Some(Err(Refusal::NotCurrent)), cx, out);
+        }
     }
 
     pub fn queue_for_status(&mut self, request: RequestId) {
@@ -631,7 +639,7 @@ impl Open {
 /// it, so only the control group's word will do, unless the root has signed.
 fn check_is_in_touch(request: &Request, cx: &Context, rpc: &mut Rpc) -> Result<(), Refusal> {
     let (directory, layout) = (cx.directory(), cx.layout());
-    let Request::Remove { id, ref by_root } = *request else {
+    let Request::Remove { id, .. } = *request else {
         return Ok(());
     };
     // Servers on copies of their disks answer no such question.
@@ -639,11 +647,7 @@ fn check_is_in_touch(request: &Request, cx: &Context, rpc: &mut Rpc) -> Result<(
         return Ok(());
     }
     if cx.gossip.is_in_touch(cx.now) {
-        let is_signed = by_root.as_ref().is_some_and(|it| {
-            (it.value.server, it.value.recovered_in) == (id, directory.signed.recovered_in())
-                && it.is_from(directory.group, &directory.roots().current())
-        });
-        let is_allowed = is_signed
+        let is_allowed = is_the_roots_removal(request, directory)
             || cx.gossip.has_just_checked_in(cx.now)
             || directory.group_version() < directory::GroupVersion::V4;
         return is_allowed.then_some(()).ok_or(Refusal::NeedsTheRootKey(id));

@@ -489,10 +489,16 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         | Request::Credentials(_)
         | Request::Finalise(_)
         | Request::Status => true,
-        Request::Query(_) | Request::RootsBeside(_) => gossip.may_serve_data(),
-        _ => gossip.may_take_commands(),
+        _ if is_the_roots_removal(request, gossip.directory()) => gossip.knows_its_group(),
+        _ => gossip.knows_revocations(),
     };
     is_current.then_some(()).ok_or(Refusal::NotCurrent)
+}
+
+pub(super) fn is_the_roots_removal(request: &Request, directory: &Directory) -> bool {
+    matches!(request, Request::Remove { id, by_root: Some(it) }
+        if (it.value.server, it.value.recovered_in) == (*id, directory.signed.recovered_in())
+            && it.is_from(directory.group, &directory.roots().current()))
 }
 
 /// An order is planned from a survey, which may be as old as its operator was slow to answer.

@@ -222,6 +222,11 @@ impl Server {
         }
     }
 
+    /// For a request whose caller's key has ended since it was made. It still gets one answer.
+    pub fn abandon(&mut self, id: RequestId, out: &mut Outbox) {
+        self.requests.abandon(id, &self.cx, out);
+    }
+
     fn gather_status(&mut self, out: &mut Outbox) {
         if self.requests.may_begin_status() {
             self.requests

@@ -43,8 +43,13 @@ impl Server {
     }
 
     /// Whether it knows enough of who has been revoked to act on a caller's word.
-    pub fn may_take_commands(&self) -> bool {
-        self.cx.gossip.may_take_commands()
+    pub fn knows_revocations(&self) -> bool {
+        self.cx.gossip.knows_revocations()
+    }
+
+    /// Whether its own disk or a peer has told it of the group, however long ago.
+    pub fn knows_its_group(&self) -> bool {
+        self.cx.gossip.knows_its_group()
     }
 
     pub fn counters(&self) -> &Counters {
@@ -106,7 +111,7 @@ impl Server {
             uptime_ms: (self.cx.now - self.health_monitor.started).as_millis() as u64,
             began_empty: self.cx.disk.began_empty,
             disk_id: self.cx.disk.id,
-            serves_queries: self.cx.gossip.may_serve_data(),
+            serves_queries: self.cx.gossip.knows_revocations(),
             scrub: self.cx.disk.scrubbed.at(self.cx.now),
             listed_ms_ago: self
                 .cx

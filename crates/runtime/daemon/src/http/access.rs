@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use api::{Ended, Holder, Identity, Revoked, WallTime};
+use api::{Ended, Holder, Identity, Issuance, Revoked, WallTime};
 use directory::Directory;
 use server::Redirects;
 
@@ -64,20 +64,26 @@ impl Access {
     }
 
     /// Whether the key counts. What its role may call is for `roles` to say.
+    ///
+    /// It goes by the later of this server's clock and the group's, so one that is behind lets in no key that has expired.
     pub fn check(&self, holder: &Holder) -> Result<(), Unavailable> {
         let layout = &self.directory.layout;
+        let groups = self.group_date.load(Relaxed);
+        let known = Some(WallTime(groups)).filter(|_| groups < u64::MAX);
+        let date = WallTime::from_unix(clock::wall()).max(known.unwrap_or(WallTime(0)));
+        let outlives = |it: &Issuance| it.is_outlived_by(&holder.scope, date);
         match holder.identity {
             _ if self.is_foreign(holder) => Err(Unavailable::OtherGroup),
             _ if self.is_later(holder) => Err(Unavailable::LaterKey),
             _ if self.revoked.refuses(holder) => Err(Unavailable::Revoked),
-            _ if holder.scope.has_expired(WallTime::from_unix(clock::wall())) => {
-                let latest = self.group_date.load(Relaxed).saturating_add(DATE_LAG_MS);
+            _ if holder.scope.has_expired(date) => {
+                let latest = groups.saturating_add(DATE_LAG_MS);
                 match holder.scope.has_expired(WallTime(latest)) {
                     true => Err(Unavailable::Expired),
                     false => Err(Unavailable::ExpiredByOwnClock),
                 }
             }
-            _ if self.outlives_its_issuers_limit(holder) => Err(Unavailable::TooLongLived),
+            _ if holder.issuance.as_ref().is_some_and(outlives) => Err(Unavailable::TooLongLived),
             Identity::Server(id) if layout.removed.contains(&id) => Err(Unavailable::Revoked),
             Identity::Server(id) if !layout.has_server(id) => Err(Unavailable::NotAMember),
             _ => Ok(()),
@@ -89,15 +95,6 @@ impl Access {
         self.check(holder).is_err()
             && !self.is_own(holder)
             && (self.is_foreign(holder) || !self.is_later(holder))
-    }
-
-    /// By the later of the two clocks, so that one which is behind refuses nobody.
-    fn outlives_its_issuers_limit(&self, holder: &Holder) -> bool {
-        holder.issuance.as_ref().is_some_and(|it| {
-            let groups = Some(self.group_date.load(Relaxed)).filter(|it| *it < u64::MAX);
-            let date = WallTime::from_unix(clock::wall()).max(WallTime(groups.unwrap_or(0)));
-            it.is_outlived_by(&holder.scope, date)
-        })
     }
 
     fn is_later(&self, holder: &Holder) -> bool {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use api::{Holder, Replicas};
+use api::{Holder, Replicas, Revoked};
 use directory::{Directory, LogId};
 use keys::{GroupTime, WallTime};
 use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
@@ -23,6 +23,15 @@ pub enum Call {
     Look(Responder<Snapshot>),
     ProbeArchive(api::ArchiveProbe, Responder<Result<api::Probed, String>>),
     WipeLog(Responder<api::WipedLog>),
+}
+
+/// What a server has learnt since it started, of all that a key is judged by.
+#[derive(Clone, Copy)]
+pub struct Knowledge {
+    pub of_its_group: bool,
+    pub of_revocations: bool,
+    /// The group's date should be on its way, and this server's own clock may be behind.
+    pub awaits_the_date: bool,
 }
 
 /// What a server can say about itself without asking anyone.
@@ -54,34 +63,60 @@ impl Call {
     }
 
     /// The loop asks this of every call, and so of every page of a stream, however old its connection is.
-    /// `date` is the group's, which holds even if this server's own clock is behind.
-    pub fn check(&self, access: &Access, date: Option<WallTime>) -> Result<(), Unavailable> {
-        if let Self::Ask(request, Responder { holder, .. }) = self {
-            if date.is_some_and(|it| holder.scope.has_expired(it)) {
-                return Err(Unavailable::Expired);
-            } else if let Request::Query(query) = request {
-                scopes::check(&holder.scope, query, &access.directory.layout)?;
-            }
+    /// [`Caller::call`](super::caller::Caller::call) looks at the key again before it passes the answer on.
+    pub fn check(&self, access: &Access, knowledge: Knowledge) -> Result<(), Unavailable> {
+        let holder = self.holder();
+        if self.is_open_to_an_ended_key(access) {
+            return Ok(());
         }
+        access.check(holder)?;
+        let knows_enough = match self {
+            _ if knowledge.awaits_the_date && holder.scope.limits().expires.is_some() => false,
+            Self::Ask(Request::Query(query), _) => {
+                return scopes::check(&holder.scope, query, &access.directory.layout);
+            }
+            // The server sees to this for requests, since it knows which ones carry the root's signature.
+            Self::Ask(..) | Self::Look(_) => true,
+            // `unsafe-recover` must be able to read the store through one survivor.
+            Self::ProbeArchive(probe, _) if !probe.step.leaves_a_note() => knowledge.of_its_group,
+            Self::ProbeArchive(..) | Self::WipeLog(_) => knowledge.of_revocations,
+        };
+        knows_enough.then_some(()).ok_or(Unavailable::NotCurrent)
+    }
+
+    pub fn is_open_to_an_ended_key(&self, access: &Access) -> bool {
+        let holder = self.holder();
         match self {
             // The records speak for themselves, and may be what lets the only admin back in.
-            Self::Ask(Request::Credentials(_), _) => Ok(()),
-            // A key may wait for its own end to be safe.
-            Self::Ask(Request::ConfirmCredentials(list), Responder { holder, .. })
-                if list.get(&holder.identity).is_some() =>
-            {
-                Ok(())
+            Self::Ask(Request::Credentials(_), _) => true,
+            // A key may wait for its own end to be safe, or for its issuer's.
+            Self::Ask(Request::ConfirmCredentials(list), _) => {
+                list.get(&holder.identity).is_some()
+                    || Revoked::from(list).refuses_an_issuer_of(holder)
             }
-            Self::Look(Responder { holder, .. })
-            | Self::Ask(Request::Status, Responder { holder, .. })
-                if access.is_own(holder) =>
-            {
-                Ok(())
-            }
+            Self::Look(_) | Self::Ask(Request::Status, _) => access.is_own(holder),
+            _ => false,
+        }
+    }
+
+    /// Whether it changes nothing.
+    pub(super) fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Look(_)
+                | Self::Ask(
+                    Request::Query(_) | Request::RootsBeside(_) | Request::Status,
+                    _
+                )
+        )
+    }
+
+    fn holder(&self) -> &Holder {
+        match self {
             Self::Ask(_, Responder { holder, .. })
             | Self::WipeLog(Responder { holder, .. })
             | Self::ProbeArchive(_, Responder { holder, .. })
-            | Self::Look(Responder { holder, .. }) => access.check(holder),
+            | Self::Look(Responder { holder, .. }) => holder,
         }
     }
 
@@ -106,6 +141,10 @@ impl<T> Responder<T> {
         }
     }
 
+    pub fn is_refused_by(&self, access: &Access) -> bool {
+        access.check(&self.holder).is_err()
+    }
+
     pub fn answer(self, answer: T) {
         // The caller may have hung up.
         self.answer.send(Ok((answer, None))).ok();
@@ -120,7 +159,6 @@ impl Responder<Result<Answer, Refusal>> {
             bytes if bytes as u64 <= FREE_ANSWER_BYTES => Ok(None),
             bytes => (self.share.take_memory(bytes).map(Some)).ok_or(Unavailable::NoRoom),
         };
-        let room = access.check(&self.holder).and(room);
         self.answer.send(room.map(|it| (Ok(answer), it))).ok();
     }
 }

@@ -53,9 +53,9 @@ impl Caller {
     }
 
     /// For a handler's own question. It must narrow whatever it passes on from the answer.
-    pub fn without_limits(&self) -> Self {
+    pub fn of_the_whole_fleet(&self) -> Self {
         let mut caller = self.clone();
-        Arc::make_mut(&mut caller.holder).scope = Default::default();
+        Arc::make_mut(&mut caller.holder).scope = self.holder.scope.over_the_whole_fleet();
         caller
     }
 
@@ -106,17 +106,27 @@ impl Caller {
             .try_acquire_owned()
             .map_err(|_| Unavailable::Busy)?;
         let (answer, answered) = oneshot::channel();
-        self.inbox.send(Input::Call(Box::new(make(Responder {
+        let call = make(Responder {
             answer,
             holder: self.holder.clone(),
             share: self.share.clone(),
             made_at: clock::now(),
             timeout: self.timeout,
             _permit,
-        }))));
-        match time::timeout(TIMEOUT, answered).await {
-            Ok(Ok(answer)) => answer.map(|(answer, _room)| answer),
-            _ => Err(Unavailable::NotRunning),
+        });
+        // Before the disk has been read there is nothing to ask, so the key must hold when the answer comes.
+        let is_open = (self.access()).is_ok_and(|it| call.is_open_to_an_ended_key(&it));
+        let only_reads = call.only_reads();
+        self.inbox.send(Input::Call(Box::new(call)));
+        let Ok(Ok(answer)) = time::timeout(TIMEOUT, answered).await else {
+            return Err(Unavailable::NotRunning);
+        };
+        let (answer, _room) = answer?;
+        // The loop tells us of a revocation before it gives any answer that follows it.
+        match self.access().map(|it| it.check(&self.holder)) {
+            Ok(Err(why)) if !is_open && only_reads => Err(why),
+            Ok(Err(_)) if !is_open => Err(Unavailable::EndedMeanwhile),
+            _ => Ok(answer),
         }
     }
 }

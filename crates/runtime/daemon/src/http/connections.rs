@@ -12,7 +12,7 @@ use std::{
 
 use api::{Credentials, Holder, Identity, Revoked};
 use axum::{Router, body::Body, http::StatusCode, response::IntoResponse};
-use futures_util::future;
+use futures_util::future::{self, Either};
 use hyper::{
     body::Incoming,
     server::conn::http1,
@@ -22,6 +22,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use rustls::{ServerConfig, server::Acceptor};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -31,14 +32,14 @@ use tokio::{
     task::JoinHandle,
     time::{self, Instant},
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tracing::debug;
 
 use super::{
     access::{Access, LatestAccess},
     audit::{Audit, Trail},
     caller::Caller,
-    dials::Dials,
+    dials::{Dialler, Dials},
     failure::{Failure, Unavailable},
     pipeline,
     shares::Shares,
@@ -69,7 +70,7 @@ const UNSENT_BYTES: u32 = 64 << 10;
 const NO_PLACE: &str = "there is no room for another connection";
 
 pub struct Gate {
-    tls: TlsAcceptor,
+    tls: Arc<ServerConfig>,
     revoked: Revoked,
     access: LatestAccess,
     dials: Arc<Dials>,
@@ -95,7 +96,7 @@ impl Gate {
     ) -> Arc<Self> {
         let [for_data, for_admins, for_checks] = threads;
         Arc::new(Self {
-            tls: Arc::new(credentials.accepting()).into(),
+            tls: Arc::new(credentials.accepting()),
             revoked: credentials.revoked().clone(),
             access,
             dials,
@@ -108,6 +109,24 @@ impl Gate {
             for_admins,
             for_checks,
         })
+    }
+
+    /// Answers one call with `failure`, and then gives up the `place`.
+    fn turn_away(
+        &self,
+        stream: TlsStream<TcpStream>,
+        trail: Arc<Trail>,
+        place: impl Send + 'static,
+        failure: impl Fn() -> Failure + Send + Sync + 'static,
+    ) {
+        self.for_data.spawn(async move {
+            let refusal = service_fn(|request| {
+                future::ok::<_, Infallible>(trail.begin(&request).end(failure().into_response()))
+            });
+            let served = serve(stream, refusal, false, &trail);
+            time::timeout(TURN_AWAY_TIMEOUT, served).await.ok();
+            drop(place);
+        });
     }
 
     /// For calls that come by no connection of the API's.
@@ -145,12 +164,23 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
 
 async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     let from = socket.peer_addr().ok()?;
-    gate.dials.wait_for_turn(from.ip()).await;
     socket.set_nodelay(true).ok()?;
     let options = SockRef::from(&socket);
     options.set_tcp_user_timeout(Some(STALL_TIMEOUT)).ok();
     options.set_tcp_notsent_lowat(UNSENT_BYTES).ok();
-    let stream = (gate.tls.accept(socket).await)
+    // To read the first message costs next to nothing. It is the answer that must wait.
+    let hello = (LazyConfigAcceptor::new(Acceptor::default(), socket).await).ok()?;
+    let mut protocols = hello.client_hello().alpn().into_iter().flatten();
+    let dialler = match protocols.any(|it| it == api::OPERATORS_PROTOCOL) {
+        true => Dialler::Operator,
+        false => Dialler::Anyone,
+    };
+    drop(protocols);
+    let turn = gate.dials.wait_for_turn(from.ip(), dialler);
+    if let Either::Left(_) = future::select(pin!(hung_up(&hello.io)), pin!(turn)).await {
+        return None;
+    }
+    let stream = (hello.into_stream(gate.tls.clone()).await)
         .inspect_err(|error| {
             debug!(%error, "refused an API caller");
             if let Some(reason) = fault_in_certificate(error) {
@@ -165,7 +195,13 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
         return None;
     };
     if gate.revoked.refuses(&holder) {
-        trail.refuse(Unavailable::Revoked);
+        // It is told so, since that is how a removed server's machine learns to withdraw its route.
+        let place = gate.shares.ended.take_connection();
+        let place = place.filter(|_| descriptors::can_spare_briefly(stream.get_ref().0));
+        match place {
+            Some(place) => gate.turn_away(stream, trail, place, || Unavailable::Revoked.into()),
+            None => trail.refuse(Unavailable::Revoked),
+        }
         return None;
     }
     let mut access = gate.access.clone();
@@ -187,7 +223,7 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
         false => share.take_reserved_connection(),
     };
     match place {
-        Some(place) => thread.spawn(async move {
+        Some(place) => drop(thread.spawn(async move {
             let caller = Caller::new(gate.inbox.clone(), holder, share.clone(), access.clone());
             let latest = access.clone();
             let service = service_fn(|request| {
@@ -205,7 +241,7 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
                 let served = serve(stream, service, is_current, &trail);
                 future::select(pin!(served), pin!(ending)).await;
             }
-        }),
+        })),
         None if !is_current || !descriptors::can_spare_briefly(stream.get_ref().0) => {
             trail.refuse(NO_PLACE);
             return None;
@@ -217,18 +253,18 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
                 "{} has all the connections that it may; use fewer, or ask another server",
                 holder.identity
             );
-            gate.for_data.spawn(async move {
-                let refusal = service_fn(|request| {
-                    let failure = Failure::new(StatusCode::SERVICE_UNAVAILABLE, &why);
-                    future::ok::<_, Infallible>(trail.begin(&request).end(failure.into_response()))
-                });
-                let served = serve(stream, refusal, false, &trail);
-                time::timeout(TURN_AWAY_TIMEOUT, served).await.ok();
-                drop(permit);
-            })
+            let failure = move || Failure::new(StatusCode::SERVICE_UNAVAILABLE, &why);
+            gate.turn_away(stream, trail, permit, failure)
         }
     };
     Some(())
+}
+
+/// For a caller that is waiting for our first message.
+async fn hung_up(socket: &TcpStream) {
+    if matches!(socket.peek(&mut [0]).await, Ok(1..)) {
+        future::pending().await
+    }
 }
 
 /// `None` for a scan of the port, or a connection that broke.

@@ -51,6 +51,10 @@ pub enum Unavailable {
         "this server has not heard of these new credentials; ask another, or if that lasts run `wrenfield credential publish`"
     )]
     LaterKey,
+    #[error(
+        "these credentials ended while the call was under way, so it may or may not have been carried out; repeat it with others"
+    )]
+    EndedMeanwhile,
     #[error("these credentials do not reach that part of the fleet")]
     OutOfScope,
     #[error("this server knows of no such shard, and so not its region; try again, or ask another")]

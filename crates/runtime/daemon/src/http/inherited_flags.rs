@@ -36,7 +36,7 @@ pub async fn add_to(page: &mut FeedPage, caller: &Caller) -> Result<(), Failure>
         if layout.has_given_up(LogId::Shard(heir)) {
             continue;
         }
-        let probe = alarms_of(heir, &caller.without_limits()).await?;
+        let probe = alarms_of(heir, &caller.of_the_whole_fleet()).await?;
         if let Some((children, halves)) = probe.children.zip(bucket.halves()) {
             heirs.extend(children.map(|it| it.shard).into_iter().zip(halves));
         } else if let Some(mut alarms) = probe.flagged.filter(|it| it.alarms > 0) {

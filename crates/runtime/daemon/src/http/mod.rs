@@ -54,8 +54,7 @@ use tokio::{
 pub use self::{
     access::Access,
     audit_file::AuditFile,
-    call::{Call, Responder, Snapshot},
-    failure::Unavailable,
+    call::{Call, Knowledge, Responder, Snapshot},
 };
 use crate::{inbox, signals};
 
@@ -142,6 +141,8 @@ impl Api {
             tokio::net::TcpListener::from_std(listener)?,
             gate,
         ));
+        let paced = dials.clone();
+        door.runtime.spawn(async move { paced.give_turns().await });
         drop(entered);
         Ok(Self {
             access,

@@ -27,6 +27,8 @@ use crate::{
     test_group::TestGroup,
 };
 
+mod callers;
+
 const SESSION: SessionId = SessionId(0xabc);
 
 struct Served {

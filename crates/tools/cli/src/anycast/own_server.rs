@@ -48,7 +48,7 @@ impl OwnServer {
             answered_at: None,
         });
         Ok(Self {
-            api: Client::new(
+            api: Client::for_an_operator(
                 &Credentials::load(&config.credentials_dir)?,
                 own_api_address(&config),
             ),

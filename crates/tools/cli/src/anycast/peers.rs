@@ -63,7 +63,7 @@ impl Peers {
             })
     }
 
-    fn search(&self, me: ServerId, mut addresses: VecDeque<String>) {
+    fn search(&self, me: ServerId, mut addresses: VecDeque<(ServerId, String)>) {
         let mut list_at = Instant::now();
         loop {
             let (api, own) = {
@@ -76,7 +76,7 @@ impl Peers {
                     addresses = others_in(&status.layout, me);
                 }
             } else if own < Fitness::Healthy
-                && let Some(address) = addresses.front()
+                && let Some((id, address)) = addresses.front()
             {
                 let health = api.health();
                 if let Ok(health) = health {
@@ -85,7 +85,8 @@ impl Peers {
                 // Ours is held to the same test as the peer, or a group that is slow all over would withdraw everywhere.
                 let own = own.max(Fitness::by(&health));
                 let asked_at = Instant::now();
-                let theirs = Fitness::of_a_peer(&api.at(address).health_if_routed(), &health);
+                let theirs =
+                    Fitness::of_a_peer(&api.at_server(*id, address).health_if_routed(), &health);
                 match theirs > own {
                     true => self.lock().sighting = Some((asked_at, theirs)),
                     false => addresses.rotate_left(1),
@@ -100,9 +101,9 @@ impl Peers {
     }
 }
 
-fn others_in(layout: &Layout, me: ServerId) -> VecDeque<String> {
+fn others_in(layout: &Layout, me: ServerId) -> VecDeque<(ServerId, String)> {
     let others = layout.servers().filter(|(id, _)| *id != me);
-    let mut addresses = Vec::from_iter(others.map(|(_, it)| it.addresses.api.clone()));
+    let mut addresses = Vec::from_iter(others.map(|(id, it)| (id, it.addresses.api.clone())));
     addresses.shuffle(&mut rand::rng());
     addresses.into()
 }

@@ -141,7 +141,7 @@ pub(super) fn ask_any(
         .servers()
         .filter(|(_, it)| layout.region_of(it.site) == region)
     {
-        match group.at(member).probe_archive(probe) {
+        match super::take_step(&group.at(id, member), probe) {
             Ok(probed) => return Ok(probed),
             Err(api::Error::Rejected { message, .. }) => {
                 (why, refusals) = (format!("server {id} says: {message}"), refusals + 1)

@@ -91,7 +91,7 @@ pub(super) fn advance(
     let servers = Vec::from_iter(
         servers
             .iter()
-            .map(|(&id, it)| (id, group.at(it).with_timeout(PROBE_TIMEOUT))),
+            .map(|(&id, it)| (id, group.at(id, it).with_timeout(PROBE_TIMEOUT))),
     );
     let waiting_for =
         |ids: Vec<ServerId>| Ok(Some(format!("waiting for servers {}", text::list(ids))));

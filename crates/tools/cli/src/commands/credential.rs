@@ -541,8 +541,8 @@ impl Audience {
         }
         let servers = self
             .servers
-            .values()
-            .map(|it| self.group.at(it).with_timeout(2 * PUBLISH_TIMEOUT));
+            .iter()
+            .map(|(&id, it)| self.group.at(id, it).with_timeout(2 * PUBLISH_TIMEOUT));
         confirm_credentials(&Vec::from_iter(servers), &endings.into(), change, next_step)
     }
 

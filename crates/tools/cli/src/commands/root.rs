@@ -476,11 +476,8 @@ impl Retire {
             .filter(|it| !matches!(it, Identity::Server(_)));
         // Only a connection shows which certificate a server is really running with.
         let servers = directory.layout.in_service();
-        let answers = group.at_each(&servers, |server| {
-            Client::new(&credentials, server.address())
-                .with_timeout(PROBE_TIMEOUT)
-                .health()
-        });
+        let answers = (group.with_credentials(credentials))
+            .at_each(&servers, |it| it.with_timeout(PROBE_TIMEOUT).health());
         let silent = answers
             .iter()
             .filter(|(_, answer)| answer.is_err())

@@ -382,7 +382,7 @@ fn check_who_answers(
 ) -> anyhow::Result<()> {
     let ask = |id: ServerId| {
         group
-            .at(&afterwards.members[&id])
+            .at(id, &afterwards.members[&id])
             .with_timeout(PROBE_TIMEOUT)
             .directory()
     };
@@ -460,7 +460,7 @@ fn check_for_empty_disks(
 /// A fetch that ended after the unsafe recovery could install a lost server's checkpoint, which no other replica has.
 fn check_for_fetches(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
     for (id, member) in layout.servers() {
-        let replicas = group.at(member).counters()?.storage.replicas;
+        let replicas = group.at(id, member).counters()?.storage.replicas;
         for replica in replicas
             .iter()
             .filter(|replica| at_stake.contains(&replica.log))

@@ -59,11 +59,8 @@ enum Transient {
 
 impl Group {
     fn new(credentials: &Credentials, addresses: &[String]) -> anyhow::Result<Self> {
-        let client = Client::new(
-            credentials,
-            addresses.first().context("the group has no servers left")?,
-        )
-        .patient();
+        let first = addresses.first().context("the group has no servers left")?;
+        let client = client_for(credentials, first);
         let as_server = if let Identity::Server(id) = credentials.identity() {
             Some(*id)
         } else {
@@ -93,8 +90,9 @@ impl Group {
         self.with_credentials(credentials.refusing_only(self.credentials.revoked().clone()))
     }
 
-    fn with_credentials(&self, credentials: Credentials) -> Self {
-        let client = Client::new(&credentials, self.servers[0].address()).patient();
+    /// The same servers, which are shown `credentials`, and judged by their list of who has been revoked.
+    pub fn with_credentials(&self, credentials: Credentials) -> Self {
+        let client = client_for(&credentials, self.servers[0].address());
         Self {
             servers: self
                 .servers
@@ -125,7 +123,7 @@ impl Group {
     /// Asks `members` from now on, unless there are none.
     pub fn of(mut self, members: &BTreeMap<ServerId, Member>) -> Self {
         if !members.is_empty() {
-            self.servers = members.values().map(|it| self.at(it)).collect();
+            self.servers = members.values().map(|it| self.at_address_of(it)).collect();
         }
         self
     }
@@ -209,14 +207,19 @@ impl Group {
         self.servers.rotate_left(1);
     }
 
-    pub fn at(&self, member: &Member) -> Client {
+    /// Only server `id` can answer it, though another may have been given the address of `member`.
+    pub fn at(&self, id: ServerId, member: &Member) -> Client {
+        self.servers[0].at_server(id, &member.addresses.api)
+    }
+
+    /// For a call that any server may answer.
+    fn at_address_of(&self, member: &Member) -> Client {
         self.servers[0].at(&member.addresses.api)
     }
 
-    /// Whether it is server `id` that answers at the address of `member`. A removed server's may have gone to a new one.
     pub fn is_running(&self, id: ServerId, member: &Member) -> bool {
-        let answer = self.at(member).with_timeout(PROBE_TIMEOUT).replicas();
-        answer.is_ok_and(|it| it.server == id)
+        let server = self.at(id, member).with_timeout(PROBE_TIMEOUT);
+        server.replicas().is_ok()
     }
 
     /// Makes `call` at each of `members` at once.
@@ -225,10 +228,11 @@ impl Group {
         members: &BTreeMap<ServerId, Member>,
         call: impl Fn(&Client) -> Result<T, api::Error> + Sync,
     ) -> BTreeMap<ServerId, Result<T, api::Error>> {
+        let call = &call;
         thread::scope(|scope| {
             let calls: Vec<_> = members
                 .iter()
-                .map(|(&id, member)| (id, scope.spawn(|| call(&self.at(member)))))
+                .map(|(&id, member)| (id, scope.spawn(move || call(&self.at(id, member)))))
                 .collect();
             calls
                 .into_iter()
@@ -353,7 +357,7 @@ impl Group {
             .filter(|(_, member)| !self.servers.iter().any(|it| is_at(it, member)));
         let Some(other) = unknown
             .choose(&mut rand::rng())
-            .map(|(_, member)| self.at(member))
+            .map(|(_, member)| self.at_address_of(member))
         else {
             return;
         };
@@ -524,6 +528,14 @@ impl Group {
             Transient::NobodyAnswers(error) | Transient::NotNow(error) => error.into(),
         }
     }
+}
+
+fn client_for(credentials: &Credentials, address: &str) -> Client {
+    let client = match credentials.identity() {
+        Identity::Admin(_) | Identity::Server(_) => Client::for_an_operator(credentials, address),
+        _ => Client::new(credentials, address),
+    };
+    client.patient()
 }
 
 /// Whether a server turned our certificate down in the TLS handshake.

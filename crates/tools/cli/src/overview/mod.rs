@@ -384,7 +384,7 @@ impl Probed {
         );
         for members in Vec::from_iter(status.layout.servers()).chunks(PROBES_AT_ONCE) {
             thread::scope(|scope| {
-                let probe = |&(id, member)| scope.spawn(move || (id, Self::at(member, group)));
+                let probe = |&(id, member)| scope.spawn(move || (id, Self::at(id, member, group)));
                 let probes: Vec<_> = members.iter().map(probe).collect();
                 all.extend(
                     probes
@@ -400,8 +400,8 @@ impl Probed {
         self.status.is_some() || self.revoked
     }
 
-    fn at(member: &Member, group: &Group) -> Self {
-        let client = group.at(member).with_timeout(PROBE_TIMEOUT);
+    fn at(id: ServerId, member: &Member, group: &Group) -> Self {
+        let client = group.at(id, member).with_timeout(PROBE_TIMEOUT);
         let asked_at = Instant::now();
         match client.server_status() {
             Ok(status) => Self {

@@ -227,7 +227,7 @@ impl Remove {
         };
         if is_drained {
             // First, since it takes no removal once its peers have stopped speaking to it. It takes note, but may never answer.
-            remove(&group.at(member).with_timeout(FAREWELL)).ok();
+            remove(&group.at(id, member).with_timeout(FAREWELL)).ok();
         }
         // The removal holds from the first answer on. What is left after that is repair.
         let removal = group.ask(remove);
@@ -304,11 +304,10 @@ impl Remove {
 /// Whether it is fit to be drained. Any other is taken to be dead.
 fn can_hand_over(group: &Group, id: ServerId, member: &Member) -> bool {
     use Health::{CannotReply, CatchingUp, Draining, Healthy, SlowCpu, SlowDisk, SlowNetwork};
-    group.is_running(id, member)
-        && matches!(
-            group.at(member).with_timeout(PROBE_TIMEOUT).health(),
-            Ok(Healthy | CatchingUp | Draining | SlowNetwork | SlowDisk | SlowCpu | CannotReply)
-        )
+    matches!(
+        group.at(id, member).with_timeout(PROBE_TIMEOUT).health(),
+        Ok(Healthy | CatchingUp | Draining | SlowNetwork | SlowDisk | SlowCpu | CannotReply)
+    )
 }
 
 /// Tells the router, the files beside the root key and the operator that a server has gone.
