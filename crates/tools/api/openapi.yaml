@@ -931,7 +931,7 @@ paths:
     post:
       operationId: publishCredentials
       summary: Add records, signed by the root, to the list of credentials that `/v1/directory` shows
-      description: Any certificate may make this call, even a revoked one. This server obeys them once it has answered.
+      description: Any certificate may make this call, even a revoked one. This server obeys them once it has answered. The body may be 1 MiB, so send a longer list in parts.
       parameters:
         - { name: confirm, in: query, schema: { type: boolean, default: false }, description: "Succeed only once every shard's backup has them, and give 503 (`NotBackedUp`) until then." }
       requestBody:

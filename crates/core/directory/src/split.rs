@@ -15,7 +15,7 @@ use crate::{Bucket, Directory, Layout, LayoutError, Phase, Placement, REPLICAS, 
 pub(crate) const SERIALS_A_SERIES: u64 = 100_000;
 
 /// Closed ones included. A split cannot be undone, so not even a thief may ask for more.
-pub(crate) const MAX_SHARDS: usize = 1 << 15;
+pub const MAX_SHARDS: usize = 1 << 15;
 
 /// How a parent's log names a child. It is enough to list the child again, should the directory lose it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

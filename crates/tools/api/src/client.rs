@@ -26,6 +26,7 @@ use crate::{
     pools::{Pool, Pools},
     runtime::Runtime,
     share::Share,
+    sizes,
     vehicles::{VehiclePage, VehiclesQuery},
 };
 
@@ -40,9 +41,6 @@ pub const VERSION_HEADER: &str = "wrenfield-group-version";
 
 /// The name and value of a header. See [`Client::without_awaiting_backups`].
 pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
-
-/// Offered by ALPN beside `http/1.1`. See [`Client::for_an_operator`].
-pub const OPERATORS_PROTOCOL: &[u8] = b"wrenfield-operator";
 
 /// Calls one server. Clones share their open connections, and may be used from many threads at once.
 ///
@@ -429,15 +427,23 @@ impl Client {
 
     /// Any answer means that this server obeys them. The wait is for the control group, which new servers ask.
     pub fn publish(&self, credentials: &CredentialList) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "credentials").json(credentials))
+        self.post_records("credentials", credentials)
     }
 
     /// Likewise, but it is done once they would survive a return to snapshots.
     pub fn confirm_credentials(&self, credentials: &CredentialList) -> Result<Progress, Error> {
-        self.call(
-            self.request(Method::POST, "credentials?confirm=true")
-                .json(credentials),
-        )
+        self.post_records("credentials?confirm=true", credentials)
+    }
+
+    /// Each record stands by itself, so a long list goes in several calls.
+    fn post_records(&self, path: &str, credentials: &CredentialList) -> Result<Progress, Error> {
+        let mut awaited = std::collections::BTreeSet::new();
+        for part in sizes::divide(credentials.clone().into(), sizes::MAX_PUBLISHED_BYTES) {
+            let progress: Progress = self.call(self.request(Method::POST, path).json(&part))?;
+            awaited.extend(progress.waiting_for);
+        }
+        let waiting_for = awaited.into_iter().collect();
+        Ok(Progress { waiting_for })
     }
 
     /// Raises the group version, which shuts out every server that does not know it.

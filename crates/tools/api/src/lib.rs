@@ -29,6 +29,7 @@ pub mod relay;
 mod runtime;
 mod scope;
 pub mod share;
+pub mod sizes;
 mod trust;
 pub mod vehicles;
 mod version_fields;
@@ -39,13 +40,14 @@ pub use bodies::{
     Progress, PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery,
     Replicas, Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
-pub use client::{Client, NO_WAIT_HEADER, OPERATORS_PROTOCOL, TIMEOUT_HEADER, VERSION_HEADER};
+pub use client::{Client, NO_WAIT_HEADER, TIMEOUT_HEADER, VERSION_HEADER};
 pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use error::Error;
 pub use issuance::{Issuance, Overreach};
 pub use keys::{GroupTime, WallTime};
+pub use pools::OPERATORS_PROTOCOL;
 pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{

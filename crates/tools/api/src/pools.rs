@@ -9,6 +9,9 @@ use directory::ServerId;
 
 use crate::{Credentials, any_server::AnyServer, connections::IDLE_TIMEOUT, names::Names};
 
+/// Offered by ALPN beside `http/1.1`. See [`Client::for_an_operator`](crate::Client::for_an_operator).
+pub const OPERATORS_PROTOCOL: &[u8] = b"wrenfield-operator";
+
 #[derive(Clone)]
 pub struct Pool {
     pub http: reqwest::Client,
@@ -42,7 +45,7 @@ impl Pools {
     fn open(&self, only: Option<ServerId>) -> Pool {
         let mut tls = self.credentials.dialling();
         if self.is_operators {
-            tls.alpn_protocols = vec![b"http/1.1".into(), crate::OPERATORS_PROTOCOL.into()];
+            tls.alpn_protocols = vec![b"http/1.1".into(), OPERATORS_PROTOCOL.into()];
         }
         let verifier = AnyServer {
             verifier: self.credentials.server_verifier(),

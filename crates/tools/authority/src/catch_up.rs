@@ -94,6 +94,13 @@ impl Plan {
                 }
             }
         }
+        // Whoever added them chose by the same rule, and in the same order.
+        let is_new = |site: &Site| ours.iter().all(|it| it.name != site.name);
+        for site in layout.sites.values().filter(|it| is_new(it)) {
+            if self.site_id(&site.name).is_ok() {
+                self.give_further_addresses_to(site);
+            }
+        }
         // One whose `add` never finished has lost its number, and gets the next.
         let lost = Vec::from_iter(
             ours.into_iter()

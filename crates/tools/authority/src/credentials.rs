@@ -5,7 +5,11 @@
 
 use std::path::Path;
 
-use api::{Ended, Identity, Scope, credentials::HANDSHAKE_KEY_FILE};
+use api::{
+    Ended, Identity, Scope,
+    credentials::HANDSHAKE_KEY_FILE,
+    sizes::{MAX_CREDENTIAL_LIST_BYTES, json_bytes},
+};
 use directory::{Credential, CredentialList, Signed};
 
 use crate::{
@@ -72,7 +76,16 @@ impl Authority {
         folder: &Path,
     ) -> Result<CredentialList, Error> {
         let _lock = self.lock()?;
-        let earlier = self.credentials()?.get(&holder).map(|it| it.serial);
+        let known = self.credentials()?;
+        let earlier = known.get(&holder).map(|it| it.serial);
+        // A roll may need a new admin, an issuer and new keys for servers, however many records there are.
+        let is_vital = matches!(
+            holder,
+            Identity::Admin(_) | Identity::Issuer(_) | Identity::Server(_)
+        );
+        if earlier.is_none() && !is_vital && json_bytes(&known) >= MAX_CREDENTIAL_LIST_BYTES {
+            return Err(Error::TooManyCredentials);
+        }
         // Vehicles and servers are known by their delegate, so its name must never come to mean another key.
         if earlier.is_some() && (holder.certifies_vehicles() || holder.certifies_holders()) {
             return Err(Error::DelegateExists(holder));

@@ -92,11 +92,20 @@ pub enum Error {
     SuccessorExists(PathBuf),
     #[error("the last rollover is unfinished; end it with `wrenfield root retire` first")]
     NotRetired,
+    #[error(
+        "the root has as many records of credentials as a new root could sign again, so nothing was issued. Give a name \
+         that is on record a new key with --replace, or have an issuer give this one, which takes no record"
+    )]
+    TooManyCredentials,
+    #[error(
+        "the plan here gives no port for vehicles, so nothing was signed; add a server with the root key, and repeat this"
+    )]
+    NoVehiclePort,
     #[error("this group has had all of its roots")]
     NoRootsLeft,
     #[error(
-        "the group's root is not the one that issued {0}; after a rollover, issue a new enroller with \
-         `wrenfield credential issue`"
+        "the group's root is not the one that issued {0}; after a rollover, issue a new enroller or \
+         workshop with `wrenfield credential issue`"
     )]
     OtherRoot(PathBuf),
     #[error(

@@ -21,7 +21,12 @@ impl Authority {
         let last = earlier.map(AddressList::serial).max().unwrap_or(0);
         let next = NonZeroU32::MIN.checked_add(last.max(today()));
         let next = next.ok_or(Error::NoSerialLeft)?;
-        Ok(self.sign_listed(next, self.plan().listed_addresses()))
+        let listed = self.plan().listed_addresses();
+        // Vehicles would take such an address for none.
+        if listed.iter().any(|it| it.0.port() == 0) {
+            return Err(Error::NoVehiclePort);
+        }
+        Ok(self.sign_listed(next, listed))
     }
 
     /// What this root says in the place of `theirs`, which an earlier root may have signed. An unknown thief may have

@@ -24,8 +24,7 @@ impl Plan {
         if self.further.is_empty() {
             return Vec::new();
         }
-        let mut described = self.in_service().filter(|(id, _)| self.is_first_hand(*id));
-        let port = described.next().map_or(0, |it| it.1.listen.vehicles.port());
+        let port = self.vehicles_port().unwrap_or(0);
         let home = (self.router.iter().map(|it| it.listen))
             .filter(|it| !it.ip().is_unspecified())
             .chain(self.anycast.ips().map(|ip| (ip, port).into()));
@@ -37,6 +36,20 @@ impl Plan {
             (address, self.sites_behind(it).map(|it| it.0).collect())
         });
         home.map(|it| (it, [].into())).chain(further).collect()
+    }
+
+    /// Every server has the same one on anycast, and vehicles keep it, so a server that has been removed can still say.
+    /// What was copied from the group may be a thief's word, so that comes last.
+    fn vehicles_port(&self) -> Option<u16> {
+        let all = Vec::from_iter(self.numbered_servers());
+        let described = self.in_service().chain(all.into_iter().rev());
+        let described = described.filter(|(id, _)| self.is_first_hand(*id));
+        let advertised = self.in_service().filter_map(|(_, it)| {
+            let address = it.addresses().vehicles;
+            address.rsplit_once(':')?.1.parse().ok()
+        });
+        let ports = described.map(|(_, it)| it.listen.vehicles.port());
+        ports.chain(advertised).find(|it| *it != 0)
     }
 
     pub(crate) fn further_for_router(&self) -> Vec<config::router::Further> {
@@ -213,6 +226,47 @@ mod tests {
         let described = parse(&format!("{THREE}site s1 1 0\nserver 10.0.0.1")).unwrap();
         plan.take_further_from(&described).unwrap();
         assert_eq!(shares(&plan), ["s1 s4", "s2 s5", "s3 s0"]);
+    }
+
+    /// As the group would list the sites and servers of `plan`.
+    fn layout_of(plan: &Plan) -> directory::Layout {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = crate::Authority::found(folder.path(), plan).unwrap();
+        authority.directory().layout.clone()
+    }
+
+    /// Bug 4068.
+    #[test]
+    fn the_addresses_keep_their_port_when_others_have_replaced_every_server() {
+        let mut ours = plan(THREE, &[1, 2, 3, 4, 5].map(|x| (x, ""))).unwrap();
+        let (listed, mut layout) = (ours.listed_addresses(), layout_of(&ours));
+        for (id, mut member) in layout.members.clone() {
+            member.addresses.api = format!("10.0.1.{id}:7102");
+            layout.members.insert(directory::ServerId(id.0 + 5), member);
+        }
+
+        ours.take_from(&layout).unwrap();
+        (ours.servers.iter_mut().take(5)).for_each(|it| it.retired = true);
+
+        assert_ne!(listed[0].0.port(), 0);
+        assert_eq!(ours.listed_addresses(), listed);
+    }
+
+    /// Bug 4070.
+    #[test]
+    fn a_site_that_was_added_elsewhere_joins_the_address_that_it_was_given_there() {
+        let sites = [4, 1, 5, 3, 2, 9, 6].map(|x| (x, ""));
+        let mut ours = plan(THREE, &sites[..5]).unwrap();
+        let (mut theirs, grown) = (ours.clone(), plan(THREE, &sites).unwrap());
+        for site in &grown.sites[5..] {
+            theirs.give_further_addresses_to(site);
+            theirs.sites.push(site.clone());
+        }
+
+        ours.take_from(&layout_of(&grown)).unwrap();
+
+        assert_eq!(shares(&ours), shares(&theirs));
+        assert!(ours.further.iter().any(|it| it.leads_to("s6")));
     }
 
     #[test]

@@ -26,6 +26,7 @@ mod losses;
 mod mandate;
 mod mounts;
 mod new_sites;
+mod order_size;
 mod overview;
 mod page;
 mod passphrases;

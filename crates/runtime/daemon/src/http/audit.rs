@@ -6,7 +6,10 @@ use std::{
     fmt::Display,
     io::{self, Write},
     net::SocketAddr,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Instant, SystemTime},
 };
 
@@ -22,6 +25,9 @@ use super::audit_file::AuditFile;
 /// These would crowd out the changes. Gateways make two of them as often as vehicles would, and the third only reads.
 const ROUTINE: [&str; 3] = ["/v1/batches", "/v1/commands/relay", "/v1/commands/status"];
 
+/// No call that the API describes comes near this, and a caller may pad a target to 16 KiB.
+const MAX_TARGET_BYTES: usize = 1024;
+
 pub struct Audit {
     pub server: Identity,
     pub file: Option<AuditFile>,
@@ -31,6 +37,7 @@ pub struct Audit {
 pub struct Trail {
     audit: Arc<Audit>,
     origin: Origin,
+    role: Option<&'static str>,
 }
 
 #[derive(Serialize)]
@@ -42,13 +49,18 @@ struct Origin {
     key: Option<String>,
 }
 
-/// What a call's body names, once its handler has read that.
+/// What a call's body names, once its handler has read that, and whether it has got far enough to change anything.
 #[derive(Clone, Default)]
-pub struct Subjects(Arc<OnceLock<Vec<String>>>);
+pub struct Subjects(Arc<(OnceLock<Vec<String>>, AtomicBool)>);
 
 impl Subjects {
     pub fn are(&self, subjects: impl IntoIterator<Item = impl Display>) {
-        (self.0).get_or_init(|| subjects.into_iter().map(|it| it.to_string()).collect());
+        let (names, _) = &*self.0;
+        names.get_or_init(|| subjects.into_iter().map(|it| it.to_string()).collect());
+    }
+
+    pub fn may_change(&self) {
+        self.0.1.store(true, Relaxed);
     }
 }
 
@@ -97,7 +109,12 @@ impl Trail {
             key: holder.map(|it| hex::encode(&it.key.0[..8])),
         };
         let audit = audit.clone();
-        Arc::new(Self { audit, origin })
+        let role = holder.map(|it| it.identity.role_and_name().0);
+        Arc::new(Self {
+            audit,
+            origin,
+            role,
+        })
     }
 
     pub fn begin<B>(self: &Arc<Self>, request: &Request<B>) -> Entry {
@@ -140,23 +157,36 @@ impl Entry {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        let (Trail { audit, origin }, call) = (&*self.trail, self.call.as_ref());
+        let (
+            Trail {
+                audit,
+                origin,
+                role,
+            },
+            call,
+        ) = (&*self.trail, self.call.as_ref());
         let Some(file) = &audit.file else {
             return;
         };
+        let target = call.and_then(|it| Some(it.1.path_and_query()?.as_str()));
         let line = Line {
             time: SystemTime::now(),
             origin,
             method: call.map(|it| it.0.as_str()),
-            target: call.and_then(|it| Some(it.1.path_and_query()?.as_str())),
-            subjects: self.subjects.0.get(),
+            target: target.map(|it| &it[..it.floor_char_boundary(MAX_TARGET_BYTES)]),
+            subjects: self.subjects.0.0.get(),
             result: self.result(),
             status: self.status.map(|it| it.as_u16()),
             reason: self.reason.as_deref(),
             ms: self.began.elapsed().as_millis() as u64,
         };
-        let is_a_change = call.is_some_and(|(method, uri)| would_change(method, uri));
-        file.push(&encode(&line), is_a_change && line.result != "refused");
+        let is_a_change = call.is_some_and(|(method, uri)| would_change(method, uri))
+            && self.subjects.0.1.load(Relaxed)
+            && line.result != "refused";
+        match role.filter(|_| is_a_change) {
+            Some(role) => file.push_change(&encode(&line), role),
+            None => file.push(&encode(&line), false),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Writes the audit log on a thread of its own, so that a disk or a reader which stops holds up no call and no ack.
 
 use std::{
+    collections::{BTreeMap, btree_map::Entry},
     fs::{self, File, OpenOptions},
     io::{self, Write},
     mem,
@@ -27,6 +28,8 @@ const WRITE_EVERY: Duration = Duration::from_millis(100);
 const IDLE_SLEEP: Duration = Duration::from_secs(10);
 /// With [`FILES_KEPT`], it bounds what callers can take of a disk that may also hold reports.
 const MAX_FILE_BYTES: u64 = 256 << 20;
+/// Likewise for the copies of one role's changes. Eight such files hold about half a million.
+const MAX_CHANGES_FILE_BYTES: u64 = 16 << 20;
 const FILES_KEPT: usize = 8;
 /// A pipe mixes no other writer's bytes into a write of this size.
 const PIPE_BUF: usize = 4096;
@@ -43,6 +46,10 @@ pub fn lost_lines() -> u64 {
 pub struct AuditFile {
     waiting: Arc<Mutex<Waiting>>,
     writer: Thread,
+    /// Unless the lines go to something that is never rotated.
+    rotated_path: Option<PathBuf>,
+    /// Changes are also kept by their callers' role, in files that nothing else can rotate.
+    changes: Mutex<BTreeMap<&'static str, AuditFile>>,
 }
 
 #[derive(Default)]
@@ -61,9 +68,7 @@ impl AuditFile {
     /// The path `-` is standard output. A wrong path is an error, but a full or failing disk must not keep a server down.
     pub fn open(path: &Path) -> io::Result<Self> {
         use io::ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied};
-        let path = path.to_owned();
-        let open = move || Sink::open(&path, MAX_FILE_BYTES);
-        let mut sink = match open() {
+        let sink = match Sink::open(path, MAX_FILE_BYTES) {
             Err(it)
                 if matches!(
                     it.kind(),
@@ -74,9 +79,18 @@ impl AuditFile {
             }
             opened => opened.ok(),
         };
+        let is_rotated = sink.as_ref().is_none_or(|it| it.path.is_some());
+        Ok(Self {
+            rotated_path: is_rotated.then(|| path.into()),
+            ..Self::writing_to(path.into(), MAX_FILE_BYTES, sink)?
+        })
+    }
+
+    /// Without a `sink`, its own thread opens the file.
+    fn writing_to(path: PathBuf, max_bytes: u64, mut sink: Option<Sink>) -> io::Result<Self> {
         Self::writing_with(move |lines| match &mut sink {
             Some(sink) => sink.write(lines),
-            None => sink.insert(open()?).write(lines),
+            None => sink.insert(Sink::open(&path, max_bytes)?).write(lines),
         })
     }
 
@@ -88,7 +102,34 @@ impl AuditFile {
         let writer = thread::Builder::new().name("audit".into());
         let writer = writer.spawn(move || keep_writing(&theirs, write))?;
         let writer = writer.thread().clone();
-        Ok(Self { waiting, writer })
+        Ok(Self {
+            waiting,
+            writer,
+            rotated_path: None,
+            changes: Mutex::default(),
+        })
+    }
+
+    /// Like [`Self::push`], for a call by that role which may have changed something.
+    pub fn push_change(&self, line: &[u8], role: &'static str) {
+        self.push(line, true);
+        let Some(path) = &self.rotated_path else {
+            return;
+        };
+        match self.changes().entry(role) {
+            Entry::Occupied(file) => file.get().push(line, true),
+            Entry::Vacant(place) => {
+                let path = path.with_extension(format!("changes-by-{role}"));
+                match Self::writing_to(path, MAX_CHANGES_FILE_BYTES, None) {
+                    Ok(file) => place.insert(file).push(line, true),
+                    Err(_) => _ = LOST.fetch_add(1, Relaxed),
+                }
+            }
+        }
+    }
+
+    fn changes(&self) -> MutexGuard<'_, BTreeMap<&'static str, AuditFile>> {
+        self.changes.lock().expect("no holder of the lock panics")
     }
 
     /// It never blocks or fails. `line` has its newline.
@@ -110,6 +151,11 @@ impl AuditFile {
     /// Waits a moment for all that has been pushed to be written.
     pub fn flush(&self) {
         let deadline = Instant::now() + FLUSH_TIMEOUT;
+        self.flush_by(deadline);
+        self.changes().values().for_each(|it| it.flush_by(deadline));
+    }
+
+    fn flush_by(&self, deadline: Instant) {
         let is_done = |it: &Waiting| it.lines.is_empty() && !it.is_writing;
         self.writer.unpark();
         while !is_done(&lock(&self.waiting)) && Instant::now() < deadline {

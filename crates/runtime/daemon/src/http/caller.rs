@@ -117,6 +117,14 @@ impl Caller {
         // Before the disk has been read there is nothing to ask, so the key must hold when the answer comes.
         let is_open = (self.access()).is_ok_and(|it| call.is_open_to_an_ended_key(&it));
         let only_reads = call.only_reads();
+        // The handler that publishes records speaks for itself.
+        let is_about_records = matches!(
+            call,
+            Call::Ask(Request::Credentials(_) | Request::ConfirmCredentials(_), _)
+        );
+        if !only_reads && !is_about_records {
+            self.subjects.may_change();
+        }
         self.inbox.send(Input::Call(Box::new(call)));
         let Ok(Ok(answer)) = time::timeout(TIMEOUT, answered).await else {
             return Err(Unavailable::NotRunning);

@@ -1,6 +1,9 @@
 //! The calls that the `api` crate's `openapi.yaml` describes.
 
-use api::{Compact, FreshRekey, Identity, NewServer, Recover, Rekey, Retain, UnsafeRecovery};
+use api::{
+    Compact, FreshRekey, Identity, NewServer, Recover, Rekey, Retain, UnsafeRecovery,
+    sizes::{MAX_ORDER_BYTES, MAX_PUBLISHED_BYTES},
+};
 use axum::{
     Extension, Json,
     extract::{DefaultBodyLimit, Path, Query as Parameters},
@@ -149,11 +152,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/bootstrap",
-            get(async |api| ask_for::<api::InitialVoters>(api, Request::InitialVoters).await).post(
-                async |api, Json(initial_voters)| {
+            get(async |api| ask_for::<api::InitialVoters>(api, Request::InitialVoters).await)
+                .post(async |api, Json(initial_voters)| {
                     ask(api, Request::Bootstrap { initial_voters }).await
-                },
-            ),
+                })
+                .layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)),
         ),
         (
             "/v1/rekey",
@@ -161,15 +164,15 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/rekey/fresh",
-            post(rekey_fresh).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+            post(rekey_fresh).layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)),
         ),
         (
             "/v1/recover",
-            post(recover).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+            post(recover).layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)),
         ),
         (
             "/v1/credentials",
-            post(publish).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+            post(publish).layer(DefaultBodyLimit::max(MAX_PUBLISHED_BYTES)),
         ),
         (
             "/v1/vehicles",
@@ -275,7 +278,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
                     )
                     .await
                 },
-            ),
+            )
+            .layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)),
         ),
     ];
     routes.extend(commands::routes());
@@ -383,6 +387,14 @@ async fn publish(
     Json(list): Json<CredentialList>,
 ) -> Reply {
     api.subjects.are(list.iter().map(|it| &it.holder));
+    // Any key may call this, even one that has ended. Only the root's signature on something new changes anything.
+    if let Ok(directory) = api.directory()
+        && let known = &directory.signed.credentials
+        && !known.includes(&list)
+        && list.is_from(directory.group, &directory.roots().current(), known)
+    {
+        api.subjects.may_change();
+    }
     match confirm {
         true => confirmation::publish(api, list).await,
         false => ask(api, Request::Credentials(list)).await,

@@ -28,6 +28,7 @@ use crate::{
 };
 
 mod callers;
+mod orders;
 
 const SESSION: SessionId = SessionId(0xabc);
 
@@ -40,6 +41,10 @@ struct Served {
 
 impl Served {
     fn by(credentials: &Credentials) -> Self {
+        Self::with(credentials, Extras::default())
+    }
+
+    fn with(credentials: &Credentials, extras: Extras) -> Self {
         let (poll, listener) = (
             Poll::new().unwrap(),
             TcpListener::bind("127.0.0.1:0").unwrap(),
@@ -50,7 +55,7 @@ impl Served {
         );
         Self {
             address,
-            api: Api::start(listener, credentials, inbox.sender(), Default::default()).unwrap(),
+            api: Api::start(listener, credentials, inbox.sender(), extras).unwrap(),
             inbox,
             _poll: poll,
         }

@@ -270,6 +270,13 @@ impl Issue {
                 "its old key ends now: put key.pem, cert.pem and root.pem in its credentials_dir, and restart it"
             );
         }
+        // The only admin may be renewing itself too late, and its new key is then the only one that gets a connection.
+        if let Ok(audience) = &mut audience
+            && matches!(holder, Identity::Admin(_))
+            && audience.group.scope().has_expired(times::now())
+        {
+            audience.group = audience.group.showing(&api::Credentials::load(&folder)?);
+        }
         let told = audience.and_then(|audience| audience.publish(&record).map(|_| audience));
         if let Ok(audience) = &told
             && audience.directory.is_some()
@@ -390,6 +397,12 @@ impl List {
             let state = match all.get(&it.holder) {
                 Some(in_force) if in_force.revoked => "revoked",
                 Some(in_force) if in_force != it => "displaced",
+                _ if all
+                    .get(&Identity::Root(it.root))
+                    .is_some_and(|it| it.revoked) =>
+                {
+                    "retired"
+                }
                 _ if expires.is_some_and(|it| it <= times::now()) => "expired",
                 _ => "valid",
             };

@@ -44,12 +44,14 @@ pub struct Init {
     /// Likewise, but take the passphrase from this file
     #[arg(long, value_name = "FILE", conflicts_with_all = ["example", "update"])]
     new_passphrase_file: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
 }
 
 impl Init {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         if self.update {
-            return update(paths, self.plan.as_deref());
+            return update(paths, self.plan.as_deref(), &self.target);
         }
         let Some(plan) = self.plan else {
             print!("{EXAMPLE}");
@@ -114,7 +116,7 @@ impl Init {
     }
 }
 
-fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
+fn update(paths: &Paths, file: Option<&Path>, target: &Target) -> anyhow::Result<()> {
     let described = file.map(Plan::load).transpose()?;
     let mut servers = Authority::open(paths.dir())?.into_provisioner();
     let ours = servers.plan();
@@ -127,7 +129,7 @@ fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
         "the file names no anycast address, and --update takes only addresses and BGP sessions; add an `anycast` line"
     );
     // Others may have added or removed servers. A group that has yet to start can still have its files corrected.
-    match Target::default()
+    match target
         .connect(paths)
         .and_then(|mut it| Ok((it.ask(api::Client::directory)?, it)))
     {

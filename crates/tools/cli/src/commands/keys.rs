@@ -83,6 +83,10 @@ pub fn rekey_fresh_at(
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
     let removed = survey.removals(authority)?;
+    let bytes = api::sizes::json_bytes(&(&removed, &signed, &surveyed));
+    let mut servers = survey.latest().layout.in_service();
+    servers.retain(|id, _| !removed.contains(id));
+    crate::order_size::Order::FreshRekey.check_size(bytes, group, &servers)?;
     survey::keep_from_the_removed(survey, authority, group)?;
     let rekey = FreshRekey {
         secret: authority.curing_series(&survey.signed(authority))?,

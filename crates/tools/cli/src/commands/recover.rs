@@ -123,6 +123,11 @@ impl Recover {
             false if self.forget_archive => KeepArchive::No,
             false => KeepArchive::IfOursOrNeeded,
         };
+        // The new layout is this one with fewer servers.
+        let mut bytes = api::sizes::json_bytes(&(&latest.layout, &latest.blocked_names));
+        bytes += bytes / 8;
+        let kept = latest.layout.in_service();
+        crate::order_size::Order::Recover.check_size(bytes, &group, &kept)?;
         let secret = authority.curing_series(plan.signed())?;
         let series = secret.series();
         let Order {

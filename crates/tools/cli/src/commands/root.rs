@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use api::{
-    Client, Credentials, Identity, Refusal, Registration, Rollback, Summary,
+    Client, Credentials, Identity, Refusal, Registration, Rollback, Summary, sizes::json_bytes,
     vehicles::VehiclesQuery,
 };
 use authority::{Authority, KeyFile, Paths};
@@ -25,6 +25,7 @@ use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
     harm,
+    order_size::Order,
     overview::Overview,
     survey::{self, Without},
     text,
@@ -135,6 +136,7 @@ impl Roll {
                     ensure!(may_go_on, Unheard(silent));
                     Ok(())
                 })?;
+                self.check_size(paths, &group, &latest)?;
             }
         }
         if KeyFile::is_encrypted(&paths.root_key()) && !KeyFile::is_encrypted(&self.key) {
@@ -189,15 +191,17 @@ impl Roll {
         println!(
             "the group is under root {number} (series {series}), and vehicles are handshaking again"
         );
-        println!("The old root's certificates still work. To end them:");
+        println!(
+            "The old root's enrollers and workshops are refused from now on, and its other certificates still work. To end them:"
+        );
         println!(
             "  wrenfield credential issue server ID, and restart it, for one server at a time"
         );
         println!(
-            "  wrenfield credential issue ROLE NAME --replace, for each admin, reader and scraper"
+            "  wrenfield credential issue ROLE NAME --replace, for each admin, reader, scraper, gateway and sender"
         );
         println!(
-            "  issue enrollers, workshops and provisioners under new names, and revoke the old ones"
+            "  issue enrollers, workshops, issuers and provisioners under new names, and revoke the old ones"
         );
         println!(
             "  wrenfield root retire, with --stolen if it was, and --vehicles for each enroller's and workshop's list"
@@ -207,6 +211,26 @@ impl Roll {
             paths.revocations().display()
         );
         Ok(())
+    }
+
+    /// The order has the group's statements twice: as they were surveyed, and signed again with the records here.
+    fn check_size(
+        &self,
+        paths: &Paths,
+        group: &Group,
+        seen: &api::PublicDirectory,
+    ) -> anyhow::Result<()> {
+        let ours = authority::read_credential_list(&paths.credential_list());
+        let (ours, mut signed) = (ours.unwrap_or_default().into(), seen.signed.clone());
+        signed.credentials.merge(&ours);
+        let mut bytes = json_bytes(&(&signed, &seen.signed));
+        if self.stolen && !Order::fits(bytes) {
+            signed.credentials = ours;
+            bytes = json_bytes(&signed);
+        }
+        let mut servers = seen.layout.in_service();
+        servers.retain(|id, _| !self.without.servers.contains(id));
+        Order::FreshRekey.check_size(bytes, group, &servers)
     }
 
     /// A server reads its roots only as it starts. One that lacks the successor would refuse every new credential.
@@ -311,7 +335,7 @@ impl Roll {
         loop {
             // That took seconds, or waited for the operator, and more may have been signed meanwhile.
             survey = self.without.current(authority, &mut group)?;
-            let (signed, foreign) = authority.sign_again(&survey, self.stolen)?;
+            let (mut signed, foreign) = authority.sign_again(&survey, self.stolen)?;
             // A thief could go on adding records.
             if foreign != agreed && !self.stolen {
                 (agreed, cut_off) = self.check_survey(authority, paths, &group, &survey)?;
@@ -325,8 +349,18 @@ impl Roll {
                 );
             }
             let is_guarded = !may_drop && survey.latest().group_version >= GroupVersion::V4;
-            let surveyed =
+            let mut surveyed =
                 is_guarded.then(|| orders::rollover::surveyed(&*authority, &survey).into());
+            // A thief must not be able to stop the roll by signing more than an order can hold.
+            if self.stolen && !Order::fits(json_bytes(&(&signed, &surveyed))) {
+                eprintln!(
+                    "warning: the old root has signed too many records, so the roll keeps only the names that are on record \
+                     here. Check `wrenfield credential list` afterwards, and repeat any revocation that has gone"
+                );
+                let (ours, mut records) = (authority.credentials()?, Vec::from(signed.credentials));
+                records.retain(|it| ours.get(&it.value.holder).is_some());
+                (signed.credentials, surveyed) = (records.into(), None);
+            }
             match self.order(authority, &mut group, &survey, (signed, surveyed), &cut_off) {
                 Err(error) if is_outdated(&error) && refusals < MAX_REFUSALS => refusals += 1,
                 series => return series,

@@ -172,6 +172,9 @@ impl UnsafeRecovery {
         }
         let mut delivery = Delivery::new(&paths.endings(), &listed, &layout)?;
 
+        let bytes = api::sizes::json_bytes(&layout.unsafe_recoveries);
+        crate::order_size::Order::UnsafeRecovery.check_size(bytes, &group, &layout.in_service())?;
+
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
             note_removal(paths, *id, &layout)?;

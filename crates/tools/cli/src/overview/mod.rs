@@ -414,6 +414,12 @@ impl Probed {
                 complaint: Some(message),
                 ..Self::default()
             },
+            Err(api::Error::Unreachable { cause, .. }) if cause.contains("alert: CertificateExpired") => Self {
+                complaint: Some(
+                    "its clock says that these credentials have expired; check that clock, or renew them".into(),
+                ),
+                ..Self::default()
+            },
             Err(error) => Self {
                 is_closed: matches!(error, api::Error::Unreachable { .. })
                     && asked_at.elapsed() < PROBE_TIMEOUT,

@@ -288,3 +288,47 @@ fn an_operator_gets_in_past_readers_dials_and_a_dial_that_hangs_up_leaves_the_li
     drop(readers);
     await_count(0);
 }
+
+/// Bug 4073.
+#[test]
+fn no_read_and_no_refusal_reaches_the_files_that_keep_the_changes() {
+    let group = TestGroup::found();
+    let path = group.paths.dir().join("audit.jsonl");
+    let extras = Extras {
+        audit_log: Some(AuditFile::open(&path).unwrap()),
+        health_port: None,
+    };
+    let served = Served::with(&group.server(1), extras);
+    let scraper = issue(&group, "scraper", "prometheus");
+    let (thief, access) = ended(&group, &Identity::Admin("eve".into()), End::Revoked);
+    let known = access.directory.signed.credentials.clone();
+    let news = directory_without(&group, &[scraper.identity().clone()]);
+    served.api.follow(access);
+    let [admin, scraper, thief] =
+        [&group.admin(), &scraper, &thief].map(|it| Client::new(it, served.address));
+
+    let calls = || {
+        drop(admin.flush());
+        for caller in [&admin, &scraper, &thief] {
+            drop((caller.health(), caller.publish(&known)));
+        }
+        drop((scraper.flush(), thief.flush()));
+        drop(thief.publish(&news.signed.credentials));
+    };
+    served.during(calls, |call| call.turn_away("this is a test"));
+
+    let targets = |path: &std::path::Path| {
+        let lines = std::fs::read_to_string(path).unwrap_or_default();
+        let lines = lines.lines().filter_map(|it| serde_json::from_str(it).ok());
+        Vec::from_iter(lines.map(|it: serde_json::Value| it["target"].clone()))
+    };
+    let [admins, scrapers] =
+        ["admin", "scraper"].map(|it| path.with_extension(format!("changes-by-{it}")));
+    let deadline = std::time::Instant::now() + Duration::from_secs(120);
+    while targets(&path).len() < 10 || targets(&admins).len() < 2 {
+        assert!(std::time::Instant::now() < deadline, "lines are missing");
+        thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(targets(&admins), ["/v1/flush", "/v1/credentials"]);
+    assert!(!scrapers.exists());
+}
