@@ -1,5 +1,5 @@
 """Mosquitto crashes and goes back to a save from which the bridge has since passed on 40,000 messages, more than its
-journal remembers. Each that is saved again must be listed as doubtful."""
+journal knows by their ids. Each that is saved again must be listed as doubtful."""
 
 from pathlib import Path
 

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::cursor_file::lock_beside;
 
-/// It is written afresh once it has grown by this much, which is a few times the most that its state takes.
+/// It is written afresh once it has grown by this much, which is about the most that its state takes.
 const MAX_GROWTH_BYTES: usize = 16 << 20;
 
 /// A message's place in its batch.
@@ -157,7 +157,7 @@ impl Journal {
     pub fn note(&mut self, record: Record) -> anyhow::Result<()> {
         let is_last_of_batch = matches!(record, Record::Acknowledging);
         let must_sync = matches!(record, Record::Sending(_))
-            || is_last_of_batch && !self.state.redeliveries.counts_through_ids();
+            || is_last_of_batch && self.state.redeliveries.must_know_of_acknowledgements();
         let line = serde_json::to_string(&record)? + "\n";
         (self.file.write_all(line.as_bytes()))
             .and_then(|()| {

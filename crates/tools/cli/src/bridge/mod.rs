@@ -8,6 +8,7 @@ mod last_saved;
 mod made_at;
 pub mod mqtt;
 mod published;
+mod recent;
 mod redeliveries;
 mod rejects;
 mod saver;

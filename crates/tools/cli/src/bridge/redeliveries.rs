@@ -2,14 +2,19 @@
 //!
 //! A redelivery has its first packet id, and is marked DUP (sections 3.3.1.1 and 4.4). But once the broker has read an
 //! acknowledgement it may give that id to a new message, which is marked DUP too if the bridge died before noting it.
-//! See journal/the-bridge-keeps-a-journal.md.
+//! And some brokers, such as RabbitMQ, number their redeliveries afresh. So each connection must first show that it goes on
+//! where the last one left off. See journal/the-bridge-keeps-a-journal.md.
 
 use std::{collections::BTreeMap, mem};
 
 use serde::{Deserialize, Serialize};
 
+use super::recent::{KNOWN, Recent};
+
 /// Half of all ids. A broker that counts through them cannot come round to one of these before it has sent the other half.
 const REMEMBERED: u64 = 1 << 15;
+/// Where a broker begins when it numbers afresh.
+const FIRST_ID: u16 = 1;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Delivery {
@@ -49,6 +54,19 @@ enum Run {
     Counting,
 }
 
+/// How the present connection's messages compare with those that were passed on before it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Step {
+    #[default]
+    NoneYet,
+    /// So far they are earlier ones, in order and under their own ids. This one should be next.
+    Repeating { nth: u64 },
+    /// Their ids have gone on from the last of those.
+    GoingOn,
+    /// They have done something else, so their ids prove nothing.
+    Broken,
+}
+
 /// The messages that have been passed on, within one session of the broker.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Redeliveries {
@@ -64,6 +82,13 @@ pub struct Redeliveries {
     connection: u64,
     /// The count when it began.
     connected_at: u64,
+    #[serde(default)]
+    recent: Recent,
+    /// The broker may have gone back, and so many more messages could be repeats. The first that is new ends them.
+    #[serde(default)]
+    repeats_left: u64,
+    #[serde(skip)]
+    step: Step,
     /// Those that the next acknowledgements are for.
     #[serde(skip)]
     judged: Vec<u16>,
@@ -77,7 +102,10 @@ impl Redeliveries {
                 ..Self::default()
             };
         }
+        // Release 0.4.0 kept no others.
+        (self.by_id.values()).for_each(|it| self.recent.add(it.hash));
         (self.connection, self.connected_at) = (connection, self.count);
+        self.step = Step::NoneYet;
         // What came by an earlier one is not acknowledged until it comes again.
         self.judged.clear();
     }
@@ -89,12 +117,46 @@ impl Redeliveries {
     /// Says whether it is a repeat. By itself it is for a message that will be neither passed on nor acknowledged.
     pub fn recognise(&mut self, Delivery { id, hash, is_dup }: Delivery) -> bool {
         let equal = self.earlier(id).filter(|it| is_dup && it.hash == hash);
-        let Some(mut passed) = equal.filter(|it| self.still_has_its_id(*it)) else {
+        let is_next = |it: &Passed| match self.step {
+            // A broker that numbers afresh gives this id to the same message only if none has left its queue.
+            Step::NoneYet => id != FIRST_ID || it.begins_a_run && !it.may_be_acknowledged,
+            Step::Repeating { nth } => it.nth == nth,
+            Step::GoingOn | Step::Broken => false,
+        };
+        let Some(mut passed) = equal.filter(|it| is_next(it) && self.still_has_its_id(*it)) else {
+            if id != 0 {
+                self.step_to(id);
+            }
             return false;
         };
         passed.connection = self.connection;
         self.by_id.insert(id, passed);
+        self.step = Step::Repeating {
+            nth: passed.nth + 1,
+        };
         true
+    }
+
+    /// For a message that is not known to be a repeat.
+    fn step_to(&mut self, id: u16) {
+        let last = self.last_id.and_then(|it| self.earlier(it));
+        let has_repeated_all = match self.step {
+            Step::NoneYet => last.is_none_or(|it| it.may_be_acknowledged && id != FIRST_ID),
+            Step::Repeating { nth } => nth == self.count,
+            Step::GoingOn | Step::Broken => return,
+        };
+        self.step = Step::GoingOn;
+        if !has_repeated_all || self.follows(id) == Some(false) {
+            self.step = Step::Broken;
+            // Otherwise the ids have jumped ahead, since they never came as far as this one.
+            if self.by_id.contains_key(&id) || self.follows(id) == Some(true) {
+                self.repeats_left = self.count.min(2 * KNOWN as u64);
+            }
+        }
+    }
+
+    fn follows(&self, id: u16) -> Option<bool> {
+        (self.last_id).map(|it| id == it % u16::MAX + 1)
     }
 
     fn earlier(&self, id: u16) -> Option<Passed> {
@@ -112,22 +174,30 @@ impl Redeliveries {
         }
         let earlier = self.earlier(id);
         let equal = earlier.filter(|it| it.hash == hash);
-        let follows = (self.last_id).map(|it| id == it % u16::MAX + 1);
+        let follows = self.follows(id);
+        if follows == Some(false) {
+            self.step = Step::Broken;
+        }
         // Redeliveries come first, and in order. So one that leaves a gap follows some that went to another journal.
         let leaves_a_gap = earlier.is_none() && !self.reuses_ids && follows == Some(false);
         self.is_whole = !is_dup || self.is_whole && !leaves_a_gap;
-        let verdict = match equal {
-            Some(_) if is_dup => Verdict::Doubtful(
-                "the broker may have given an earlier message's id to an equal one",
-            ),
-            Some(it) if it.nth < self.connected_at && !self.reuses_ids => {
-                Verdict::Doubtful("the broker has gone back to an equal message, as after a crash")
-            }
-            _ if !self.is_whole => Verdict::Doubtful(
+        let is_familiar = self.recent.may_have(hash);
+        let has_its_place = equal.is_some_and(|it| it.nth < self.connected_at && !self.reuses_ids);
+        let verdict = if is_dup && (equal.is_some() || is_familiar && self.step == Step::Broken) {
+            Verdict::Doubtful(
+                "the broker has sent it before, and its packet id cannot tell it from an equal one that was saved",
+            )
+        } else if has_its_place || is_familiar && self.repeats_left > 0 {
+            Verdict::Doubtful("the broker may have gone back to an equal message, as after a crash")
+        } else if !self.is_whole {
+            Verdict::Doubtful(
                 "the broker has sent it before, and the journal is from after or long before that",
-            ),
-            _ => Verdict::New,
+            )
+        } else {
+            Verdict::New
         };
+        self.repeats_left = self.repeats_left.saturating_sub(1) * u64::from(is_familiar);
+        self.recent.add(hash);
         if let Some(earlier) = earlier.filter(|_| !is_dup || equal.is_none()) {
             self.reuses_ids |= earlier.nth >= self.connected_at;
         }
@@ -156,9 +226,13 @@ impl Redeliveries {
             && (!passed.may_be_acknowledged || self.counts_through_ids() && !passed.begins_a_run)
     }
 
-    /// If not, it matters which messages may have been acknowledged.
-    pub fn counts_through_ids(&self) -> bool {
+    fn counts_through_ids(&self) -> bool {
         !self.reuses_ids && self.run == Run::Counting
+    }
+
+    /// Whether a later verdict could rest on the messages in hand not having been acknowledged.
+    pub fn must_know_of_acknowledgements(&self) -> bool {
+        !self.counts_through_ids() || self.judged.contains(&FIRST_ID)
     }
 
     /// Call it before acknowledging all that has been judged on this connection.
@@ -174,6 +248,8 @@ impl Redeliveries {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
     use super::*;
 
     /// Every message has the same bytes. Gives `N`, `R` or `D` for each verdict.
@@ -253,8 +329,9 @@ mod tests {
             );
             reconnect(&mut seen);
             assert_eq!(deliver(&mut seen, [1], true), "D");
+            // The first may have been the message that had this id, numbered afresh.
             if ids.len() > 1 {
-                assert_eq!(deliver(&mut seen, [2], true), "R");
+                assert_eq!(deliver(&mut seen, [2], true), "D");
             }
         }
     }
@@ -271,6 +348,115 @@ mod tests {
             reconnect(&mut seen);
             assert_eq!(deliver(&mut seen, [20, 21], true), "DD");
             assert_eq!(deliver(&mut seen, [22], false), "N");
+        }
+    }
+
+    /// How a broker numbers what it sends.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Ids {
+        /// As Mosquitto does.
+        Kept,
+        /// As RabbitMQ does.
+        AfreshOnEachConnection,
+        /// As NATS does, which also sends new messages ahead of redeliveries.
+        AfreshOnceNoneIsInUse,
+    }
+
+    /// Sixty connections, each of which ends at any point. Gives how often each message was saved, and was listed.
+    fn through_crashes(ids: Ids, kinds: u64, seed: u64) -> Vec<[u32; 2]> {
+        let mut dice = StdRng::seed_from_u64(seed);
+        let (mut seen, mut fates, mut last_id) = (Redeliveries::default(), Vec::new(), 0);
+        // Each one's number, hash, and id once it has been sent.
+        let mut queue = Vec::<(usize, u64, Option<u16>)>::new();
+        for connection in 1..=60 {
+            // The first three are left to settle, and the last to finish.
+            let is_calm = !(4..60).contains(&connection);
+            for _ in 0..dice.random_range(2..12) {
+                queue.push((fates.len(), dice.random_range(0..kinds), None));
+                fates.push([0, 0]);
+            }
+            seen = serde_json::from_slice(&serde_json::to_vec(&seen).unwrap()).unwrap();
+            seen.on_connected(connection, connection > 1);
+            let is_idle = queue.iter().all(|it| it.2.is_none());
+            match ids {
+                Ids::AfreshOnEachConnection => last_id = 0,
+                Ids::AfreshOnceNoneIsInUse if is_idle => last_id = 0,
+                Ids::AfreshOnceNoneIsInUse if dice.random() => queue.sort_by_key(|it| it.2),
+                _ => {}
+            }
+            let send = |(_, hash, id): &mut (usize, u64, Option<u16>)| {
+                let is_dup = id.is_some();
+                if !is_dup || ids == Ids::AfreshOnEachConnection {
+                    last_id += 1;
+                    *id = Some(last_id);
+                }
+                let (id, hash) = (id.unwrap(), *hash);
+                Delivery { id, hash, is_dup }
+            };
+            let sent = Vec::from_iter(queue.iter_mut().map(send));
+            let mut up_to = |least: usize, most: usize| match is_calm {
+                true => most,
+                false => dice.random_range(least..=most),
+            };
+            // A connection that ends before the repeats do leaves them in doubt, whatever the broker.
+            let repeats = queue.iter().filter(|it| fates[it.0][0] > 0).count();
+            let taken = up_to(repeats * usize::from(ids == Ids::Kept), sent.len());
+            let acknowledged = up_to(0, taken);
+            for (nth, delivery) in sent[..taken].iter().enumerate() {
+                let (verdict, fate) = (seen.judge(*delivery), &mut fates[queue[nth].0]);
+                fate[0] += u32::from(verdict != Verdict::Repeat);
+                fate[1] += u32::from(matches!(verdict, Verdict::Doubtful(_)));
+                if nth < acknowledged {
+                    seen.on_acknowledging();
+                }
+            }
+            queue.drain(..up_to(0, acknowledged));
+        }
+        fates
+    }
+
+    /// Bugs 4020 and 4021.
+    #[test]
+    fn no_broker_has_a_message_lost_or_repeated_unlisted() {
+        for ids in [
+            Ids::Kept,
+            Ids::AfreshOnEachConnection,
+            Ids::AfreshOnceNoneIsInUse,
+        ] {
+            for (seed, kinds) in (0..300).zip([1, 2, u64::MAX].into_iter().cycle()) {
+                for [saved, listed] in through_crashes(ids, kinds, seed) {
+                    let is_right = match ids {
+                        Ids::Kept => [saved, listed] == [1, 0],
+                        _ => (1..=listed + 1).contains(&saved),
+                    };
+                    assert!(is_right, "{ids:?}, seed {seed}: {saved}, {listed}");
+                }
+            }
+        }
+    }
+
+    /// Bug 4020.
+    #[test]
+    fn ids_that_have_gone_round_do_not_hide_that_they_begin_afresh() {
+        let mut seen = after((1..=u16::MAX).chain(1..=3));
+        reconnect(&mut seen);
+        assert_eq!(deliver(&mut seen, 1..=4, true), "DDDD");
+    }
+
+    /// Bug 3770.
+    #[test]
+    fn repeats_are_listed_though_the_broker_goes_back_past_all_its_ids() {
+        let delivery = |nth: u64| Delivery {
+            id: (nth % u64::from(u16::MAX)) as u16 + 1,
+            hash: nth,
+            is_dup: false,
+        };
+        let mut seen = after([]);
+        (0..200_000).for_each(|it| assert_eq!(seen.judge(delivery(it)), Verdict::New));
+        seen.on_acknowledging();
+        reconnect(&mut seen);
+        for nth in 50_000..200_010 {
+            assert_eq!(seen.judge(delivery(nth)) == Verdict::New, nth >= 200_000);
         }
     }
 }
