@@ -23,6 +23,7 @@ use api::{
 };
 use authority::Name;
 use rumqttc::{Client, MqttOptions, Publish, QoS};
+use serde::Serialize;
 use wire::{Envelope, SessionId};
 
 use super::{
@@ -30,7 +31,7 @@ use super::{
     deliveries::{Deliveries, News},
     journal::Kept,
     mqtt::{self, Topic},
-    published::Entry,
+    published::{Entry, Turn},
     saver::session_of,
 };
 use crate::{commands::command::follow, group::Group, times};
@@ -47,6 +48,15 @@ pub struct Relay {
     pub results: Topic,
     pub published: Published,
     pub rejects: Rejects,
+}
+
+/// What a vehicle's topic retains.
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    contents: Contents,
+    #[serde(flatten)]
+    turn: Turn,
 }
 
 /// What it knows while it runs.
@@ -246,7 +256,7 @@ impl Relay {
             let mut next = None;
             if let Some(fetched) = fetched.remove(&session) {
                 match self.admit(&fetched, work) {
-                    Ok(contents) => next = Some(contents),
+                    Ok(shown) => next = Some(shown),
                     Err(outcome) => rejections.push(rejection(fetched, outcome)),
                 }
             }
@@ -268,7 +278,7 @@ impl Relay {
     }
 
     /// It believes only the envelope, and a name that the signed session was made from.
-    fn admit(&mut self, fetched: &Fetched, work: &mut Work) -> Result<Contents, Handled> {
+    fn admit(&mut self, fetched: &Fetched, work: &mut Work) -> Result<Shown, Handled> {
         let session = fetched.session;
         let envelope = Envelope::parse(&fetched.envelope.0).ok();
         let envelope = envelope.filter(|it| it.verify(session, &self.root.key).is_ok());
@@ -286,22 +296,16 @@ impl Relay {
             digest: Base64(envelope.receipt_digest().to_vec().into()),
             expires_ms: contents.expires_ms,
             has_ended: false,
+            turn: None,
         };
         work.sessions.insert(name, session);
-        self.published
-            .admit(entry)
-            .then_some(contents)
-            .ok_or(Handled::Repeat)
+        let turn = self.published.admit(entry).ok_or(Handled::Repeat)?;
+        Ok(Shown { contents, turn })
     }
 
     /// If the connection goes first, the next one shows everything again.
-    fn show(
-        &self,
-        session: SessionId,
-        next: Option<Contents>,
-        work: &mut Work,
-    ) -> anyhow::Result<()> {
-        let id = next.as_ref().map(|it| it.id);
+    fn show(&self, session: SessionId, next: Option<Shown>, work: &mut Work) -> anyhow::Result<()> {
+        let id = next.as_ref().map(|it| it.contents.id);
         if let Some(name) = self.published.name_of(session)
             && work.client.strong_count() > 0
             && work.shown.insert(session, id) != Some(id)

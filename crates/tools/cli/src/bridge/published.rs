@@ -33,6 +33,30 @@ pub struct Entry {
     pub expires_ms: u64,
     /// It is finished, or a later one has been published.
     pub has_ended: bool,
+    /// [`Published::admit`] gives it. Release 0.4.0 gave none.
+    #[serde(default)]
+    pub turn: Option<Turn>,
+}
+
+/// A command's place among those of its vehicle. By it a tracker knows an old one, which a broker that has crashed shows again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Turn {
+    /// A file that has none of the vehicle's commands begins a new one, so no tracker takes the next command for old.
+    series: String,
+    number: u64,
+}
+
+impl Turn {
+    /// It keeps up with the clock, so that it rises even if the file has gone back to a copy.
+    fn after(last: Option<&Self>) -> Self {
+        Self {
+            series: last.map_or_else(
+                || format!("{:016x}", rand::random::<u64>()),
+                |it| it.series.clone(),
+            ),
+            number: last.map_or(0, |it| it.number + 1).max(times::now().0),
+        }
+    }
 }
 
 pub struct Published {
@@ -80,15 +104,18 @@ impl Published {
         self.vehicles.get(&session)?.iter().find(|it| it.id == id)
     }
 
-    /// Returns whether the command may be published, once [`Self::sync`] has returned.
-    pub fn admit(&mut self, entry: Entry) -> bool {
+    /// Gives its turn if the command may be published, once [`Self::sync`] has returned.
+    pub fn admit(&mut self, mut entry: Entry) -> Option<Turn> {
         match self.find(entry.session, entry.id) {
-            Some(known) => !known.has_ended && known.digest.0 == entry.digest.0,
-            None => {
-                self.note(entry);
-                true
-            }
+            Some(known) if known.has_ended || known.digest.0 != entry.digest.0 => return None,
+            Some(known) if known.turn.is_some() => return known.turn.clone(),
+            _ => {}
         }
+        let last = self.vehicles.get(&entry.session).and_then(|it| it.last());
+        let turn = Turn::after(last.and_then(|it| it.turn.as_ref()));
+        entry.turn = Some(turn.clone());
+        self.note(entry);
+        Some(turn)
     }
 
     pub fn end(&mut self, session: SessionId, id: CommandId) {
@@ -144,8 +171,11 @@ fn begin_with(
 ) -> anyhow::Result<(File, usize)> {
     let oldest = times::now().0.saturating_sub(KEPT_FOR_MS);
     vehicles.retain(|_, all| {
-        all.retain(|it| it.expires_ms > oldest);
-        !all.is_empty()
+        // The last has the highest number, and so stays for as long as any other.
+        let last = all.last().map(|it| it.id);
+        let is_needed = all.iter().any(|it| it.expires_ms > oldest);
+        all.retain(|it| it.expires_ms > oldest || Some(it.id) == last);
+        is_needed
     });
     let (mut draft, failed) = (AtomicFile::of(path)?, || {
         format!("cannot write {}", path.display())
@@ -168,21 +198,62 @@ fn begin_with(
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_the_last_unfinished_command_is_published_again_after_a_crash() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("published");
-        let entry = |session, id| Entry {
+    fn entry(session: u64, id: u8) -> Entry {
+        Entry {
             session: SessionId(session),
             name: "van".into(),
             id: CommandId([id; 16]),
             digest: Base64(vec![id; 8].into()),
             expires_ms: times::now().0,
             has_ended: false,
+            turn: None,
+        }
+    }
+
+    /// Bug 4040.
+    #[test]
+    fn a_vehicles_numbers_rise_through_restarts_whatever_the_clock_says() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("published");
+        let publish = |entry| {
+            let mut published = Published::open(&path).unwrap();
+            let turn = published.admit(entry).unwrap();
+            published.sync().unwrap();
+            turn
         };
+        // As release 0.4.0 wrote it.
+        let line = serde_json::to_string(&entry(1, 1)).unwrap();
+        fs::write(&path, line.replace(r#","turn":null"#, "")).unwrap();
+        let first = publish(entry(1, 1));
+        assert_eq!(publish(entry(1, 1)), first);
+
+        // The clock was fast for that one, and the next is forgotten first.
+        let (text, fast) = (fs::read_to_string(&path).unwrap(), 2 * first.number);
+        let [from, to] = [first.number, fast].map(|it| format!(r#""number":{it}"#));
+        fs::write(&path, text.replace(&from, &to)).unwrap();
+        let brief = Entry {
+            expires_ms: 0,
+            ..entry(1, 2)
+        };
+        for (entry, number) in [(brief, fast + 1), (entry(1, 3), fast + 2)] {
+            let series = first.series.clone();
+            assert_eq!(publish(entry), Turn { series, number });
+        }
+
+        fs::remove_file(&path).unwrap();
+        assert_ne!(publish(entry(1, 4)).series, first.series);
+    }
+
+    #[test]
+    fn only_the_last_unfinished_command_is_published_again_after_a_crash() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("published");
         let all = [entry(1, 1), entry(1, 2), entry(2, 1)];
         let mut published = Published::open(&path).unwrap();
-        assert_eq!(all.clone().map(|it| published.admit(it)), [true; 3]);
+        assert_eq!(
+            all.clone().map(|it| published.admit(it).is_some()),
+            [true; 3]
+        );
         published.end(SessionId(2), CommandId([1; 16]));
         published.sync().unwrap();
         published.file.write_all(b"{\"sess").unwrap();
@@ -191,7 +262,7 @@ mod tests {
         for _ in 0..2 {
             let mut published = Published::open(&path).unwrap();
             assert_eq!(
-                all.clone().map(|it| published.admit(it)),
+                all.clone().map(|it| published.admit(it).is_some()),
                 [false, true, false]
             );
         }
