@@ -9,6 +9,7 @@ use std::{
     cell::RefCell,
     fs::{self, File, TryLockError},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -38,6 +39,7 @@ pub struct DiskOutbox {
     directory: PathBuf,
     capacity: usize,
     unreadable: Unreadable,
+    last_lost: Range<u64>,
 }
 
 /// The error of the first read that failed.
@@ -109,6 +111,7 @@ impl DiskOutbox {
             directory: directory.into(),
             capacity,
             unreadable,
+            last_lost: 0..0,
         })
     }
 
@@ -122,7 +125,12 @@ impl DiskOutbox {
         self.outbox.next_serial()
     }
 
-    /// Whether the file is known to lack the last of those, as after a push that failed. That one is counted only until
+    /// Which of those it last gave up for lost, since it was opened.
+    pub fn last_lost(&self) -> Range<u64> {
+        self.last_lost.clone()
+    }
+
+    /// Whether the file is known to lack the last that it took, as after a push that failed. That one is counted only until
     /// the outbox is opened again, unless it has been given up for lost by then.
     pub fn lacks_its_newest(&self) -> bool {
         let newest = self.len().checked_sub(1);
@@ -200,7 +208,10 @@ impl Outbox for DiskOutbox {
     }
 
     fn discard_holes(&mut self) -> io::Result<usize> {
-        self.change(Outbox::discard_holes)
+        let front = self.taken() - self.len() as u64;
+        let count = self.change(Outbox::discard_holes)?;
+        self.last_lost = front..front + count as u64;
+        Ok(count)
     }
 
     fn released(&self) -> Option<u64> {

@@ -6,11 +6,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use authority::Paths;
 use vehicle::{Client, ClientError, DiskOutbox, FileStore, Inbox, MAX_RESULT_BYTES, Received};
 
-use super::{seconds, send::Identity};
+use super::{
+    seconds,
+    send::{Identity, Losses, gauges},
+};
 use crate::escape;
 
 const STEP: Duration = Duration::from_millis(200);
@@ -45,18 +48,30 @@ impl Receive {
         client.send_to(&address).with_context(|| {
             format!("cannot resolve {address}; give the group's address as --to HOST:PORT")
         })?;
+        // It delivers what `send` has left, so the next `send` must hear of any loss.
+        let mut losses = Losses::open(&folder, &gauges(&client))?;
+        let mut heed = |stepped: Result<(), ClientError>, client: &Client<DiskOutbox>| {
+            if stepped.is_err() {
+                losses.look_at(&gauges(client));
+            }
+            pass_over_warnings(stepped)
+        };
         let inbox = Inbox::open(FileStore::open(folder)?, client.vehicle().session())?;
         client.take_commands(inbox);
         loop {
-            self.empty_the_mailbox(&mut client)?;
+            self.empty_the_mailbox(&mut client, &mut heed)?;
             match self.every {
-                Some(pause) => pass_over_warnings(client.run_for(pause))?,
+                Some(pause) => heed(client.run_for(pause), &client)?,
                 None => return Ok(()),
             }
         }
     }
 
-    fn empty_the_mailbox(&self, client: &mut Client<DiskOutbox>) -> anyhow::Result<()> {
+    fn empty_the_mailbox(
+        &self,
+        client: &mut Client<DiskOutbox>,
+        mut heed: impl FnMut(Result<(), ClientError>, &Client<DiskOutbox>) -> Result<(), ClientError>,
+    ) -> anyhow::Result<()> {
         client.inbox().expect("it has one").check();
         let mut progressed = Instant::now();
         loop {
@@ -76,7 +91,7 @@ impl Receive {
                  from it",
                 self.patience
             );
-            pass_over_warnings(client.step(STEP).map(drop))?;
+            heed(client.step(STEP).map(drop), client)?;
         }
     }
 
@@ -96,7 +111,9 @@ impl Receive {
             writeln!(
                 io::stdout(),
                 "{id} from {sender}: {setting}{equals}{payload}"
-            )?;
+            )
+            // A bare broken pipe would count as success.
+            .map_err(|error| anyhow!("cannot print {id} ({error}), so it is unfinished, and the next run begins with it"))?;
             return Ok(Ok(Vec::new()));
         };
         let mut child = Command::new("sh")

@@ -17,6 +17,10 @@ pub struct Line {
     pub bytes: Vec<u8>,
     /// When it was read. It is later for each line, so it gives their order too.
     pub made: Instant,
+    /// The first is 1.
+    pub number: u64,
+    /// Only the last can lack its LF.
+    pub has_end: bool,
 }
 
 impl Line {
@@ -27,17 +31,23 @@ impl Line {
 
 /// Read no further after an error.
 pub fn lines_of(mut input: impl BufRead) -> impl Iterator<Item = anyhow::Result<Line>> {
-    let (mut made, mut is_first) = (Instant::now(), true);
+    let (mut made, mut number) = (Instant::now(), 0);
     iter::from_fn(move || {
-        let report = read_report(&mut input, std::mem::take(&mut is_first)).transpose()?;
+        number += 1;
+        let report = read_report(&mut input, number == 1).transpose()?;
         made = Instant::now().max(made + Duration::from_micros(1));
-        Some(report.map(|bytes| Line { bytes, made }))
+        Some(report.map(|(bytes, has_end)| Line {
+            bytes,
+            made,
+            number,
+            has_end,
+        }))
     })
 }
 
 /// Blank lines may end the input. Elsewhere one may stand for a report that went missing.
-fn read_report(mut input: impl BufRead, is_first: bool) -> anyhow::Result<Option<Vec<u8>>> {
-    let Some(mut line) = read_line(&mut input)? else {
+fn read_report(mut input: impl BufRead, is_first: bool) -> anyhow::Result<Option<(Vec<u8>, bool)>> {
+    let Some((mut line, has_end)) = read_line(&mut input)? else {
         return Ok(None);
     };
     if let Some((encoding, mark)) = Encoding::for_bom(&line).filter(|_| is_first) {
@@ -45,7 +55,7 @@ fn read_report(mut input: impl BufRead, is_first: bool) -> anyhow::Result<Option
         line.drain(..mark);
     }
     if line.is_empty() {
-        while let Some(later) = read_line(&mut input)? {
+        while let Some((later, _)) = read_line(&mut input)? {
             ensure!(
                 later.is_empty(),
                 "it is empty, and a report is 1 to {MAX_REPORT_BYTES} bytes"
@@ -57,18 +67,19 @@ fn read_report(mut input: impl BufRead, is_first: bool) -> anyhow::Result<Option
         line.len() <= MAX_REPORT_BYTES,
         "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes"
     );
-    Ok(Some(line))
+    Ok(Some((line, has_end)))
 }
 
-/// Reads no more of a long line than it takes to refuse it.
-fn read_line(input: impl BufRead) -> anyhow::Result<Option<Vec<u8>>> {
+/// Reads no more of a long line than it takes to refuse it. Says whether it came to its end.
+fn read_line(input: impl BufRead) -> anyhow::Result<Option<(Vec<u8>, bool)>> {
     let mut line = Vec::new();
     let most = (MAX_REPORT_BYTES + MAX_FRAMING_BYTES) as u64;
     let bytes = Read::take(input, most).read_until(b'\n', &mut line)?;
-    if line.pop_if(|last| *last == b'\n').is_some() {
+    let has_end = line.pop_if(|last| *last == b'\n').is_some();
+    if has_end {
         line.pop_if(|last| *last == b'\r');
     }
-    Ok((bytes > 0).then_some(line))
+    Ok((bytes > 0).then_some((line, has_end)))
 }
 
 #[cfg(test)]

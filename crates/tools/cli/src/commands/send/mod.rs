@@ -1,7 +1,10 @@
 //! `send`: a vehicle whose reports are lines of standard input.
 
+mod files;
 mod lines;
 mod lookup;
+mod losses;
+mod places;
 mod repeats;
 mod runs;
 mod sender;
@@ -12,10 +15,11 @@ use anyhow::{Context, anyhow, ensure};
 use authority::{Name, Paths};
 use lookup::Lookup;
 use repeats::IfAlike;
-use runs::Run;
+use runs::{Run, Runs};
 use sender::{OUTBOX_LINES, Sender};
 use vehicle::{Client, ClientError, Credentials, DiskOutbox, Outbox};
 
+pub use self::losses::{Losses, gauges};
 use super::seconds;
 use crate::{group::local_members, text::count};
 
@@ -44,6 +48,9 @@ pub struct Send {
     /// A name for this input. A later run with the same key and input takes only the lines that are left
     #[arg(long, value_name = "KEY", value_parser = key)]
     key: Option<String>,
+    /// With --key, take a last line that has no line ending. Otherwise it may be unfinished, so it is left, and the run fails
+    #[arg(long, env = "WRENFIELD_COMPLETE_INPUT", value_parser = clap::builder::BoolishValueParser::new())]
+    complete: bool,
     /// If this input begins as that of a failed run, it repeats that run: take only the lines that are left
     #[arg(long)]
     resume: bool,
@@ -78,14 +85,10 @@ impl Send {
             (_, true) => IfAlike::TakeAsNew,
             _ => IfAlike::Refuse,
         };
-        let input = (Run::new(self.key, self.urgent), if_alike);
+        let input = (Run::new(self.key, self.urgent), if_alike, self.complete);
         let mut sender = Sender::new((client, folder), lookup, self.patience, input)?;
         let sent = sender.send_all();
-        if sender.lost > 0 {
-            let loss = format!(
-                "the outbox lost {} that the group never got; see which with `wrenfield query`, and send only those again",
-                count(sender.lost, "report")
-            );
+        if let Some(loss) = tell_of_losses(&mut sender.runs) {
             return Err(match sent {
                 Ok(()) => anyhow!(loss),
                 Err(error) => error.context(loss),
@@ -119,6 +122,22 @@ impl Send {
         );
         Ok(())
     }
+}
+
+fn tell_of_losses(runs: &mut Runs) -> Option<String> {
+    let by_hand = "see which are missing with `wrenfield query`, and send only those";
+    Some(match (runs.losses.tell(), runs.may_lack()) {
+        (0, 0) => return None,
+        (lost, 0) => format!(
+            "the outbox lost {} that the group never got. Repeat the run that took them, with its --key or --resume, \
+             until it exits 0; or else {by_hand} again",
+            count(lost, "report")
+        ),
+        (_, unknown) => format!(
+            "the outbox lost {} that may be of this input, and no repeat can tell which; {by_hand}, as a new input",
+            count(unknown, "report")
+        ),
+    })
 }
 
 /// The flags of a command that acts as a vehicle.

@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, fmt};
 
+use anyhow::ensure;
+
 use super::{
     lines::Line,
     runs::{Counts, Progress, Run},
@@ -33,6 +35,8 @@ pub struct Screen<I> {
     pub earlier: Vec<Run>,
     pub run: Run,
     pub if_alike: IfAlike,
+    /// Nothing more will be written to its last line.
+    pub is_complete: bool,
     pub progress: Progress,
 }
 
@@ -43,7 +47,7 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
         let mut held = VecDeque::new();
         if let Some(first) = self.find_first(&mut held)? {
             self.run.key = self.run.key.take().or_else(|| first.key.clone());
-            self.run.taken = first.taken;
+            self.run.go_on_from(&first);
             self.check_against(&first, &mut held)?;
         }
         *self.progress.run() = Some(self.run.clone());
@@ -60,8 +64,20 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
     }
 
     fn next(&mut self) -> anyhow::Result<Option<Line>> {
-        let line = self.input.next().transpose()?;
-        Ok(line.inspect(|it| self.run.on_read(&it.bytes)))
+        self.next_after(0)
+    }
+
+    /// An earlier run read the first `known` lines, and so took them to be whole.
+    fn next_after(&mut self, known: u64) -> anyhow::Result<Option<Line>> {
+        let Some(line) = self.input.next().transpose()? else {
+            return Ok(None);
+        };
+        ensure!(
+            line.has_end || self.is_complete || self.run.key.is_none() || line.number <= known,
+            "it has no line ending, so it may be unfinished. Repeat this run once it has one, or give --complete if the input ends there"
+        );
+        self.run.on_read(&line.bytes);
+        Ok(Some(line))
     }
 
     /// The earlier run that this one is to go on with.
@@ -113,21 +129,28 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
         if first.urgent_prefix != self.run.urgent_prefix {
             return Err(differs("--urgent is not"));
         }
-        let is_new = |line: &Line, to_skip: &mut Counts| {
-            let left = &mut to_skip[usize::from(line.is_urgent(first.urgent_prefix.as_deref()))];
-            std::mem::replace(left, left.saturating_sub(1)) == 0
+        let is_new = |line: &Line, seen: &mut Counts| {
+            let kind = usize::from(line.is_urgent(first.urgent_prefix.as_deref()));
+            seen[kind] += 1;
+            !first.has(kind, seen[kind] - 1)
         };
-        let to_skip = &mut { first.taken };
-        held.retain(|it| is_new(it, to_skip));
-        while self.run.read.0 < first.read.0 || *to_skip != Counts::default() {
+        let seen = &mut Counts::default();
+        held.retain(|it| is_new(it, seen));
+        while self.run.read.0 < first.read.0 || (0..2).any(|it| seen[it] < first.taken[it]) {
             if self.run.read.0 == first.read.0 && self.run.read != first.read {
                 break;
             }
-            let line = self.next().ok().flatten();
+            let line = self.next_after(first.read.0).ok().flatten();
             let line = line.ok_or_else(|| differs("this input is shorter than"))?;
-            if is_new(&line, to_skip) {
+            if is_new(&line, seen) {
                 held.push_back(line);
             }
+        }
+        if first.lines_taken() > first.read.0 {
+            eprintln!(
+                "warning: the run that this repeats was of an earlier release, which noted only its first {}; the rest are passed over unchecked",
+                count(first.read.0, "line")
+            );
         }
         match self.run.read.0 == first.read.0 && self.run.read != first.read {
             true => Err(differs("this input is not")),
@@ -138,18 +161,45 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
+    use std::{ops::Range, path::Path};
 
     use super::{
-        super::{lines::lines_of, runs::Runs},
+        super::{
+            lines::lines_of,
+            losses::{Gauge, Gauges},
+            runs::Runs,
+        },
         IfAlike::*,
         *,
     };
 
     /// An outbox that only counts.
-    struct Van<'a>(&'a Path, Counts);
+    struct Van<'a>(&'a Path, Gauges);
 
-    impl Van<'_> {
+    impl<'a> Van<'a> {
+        fn new(folder: &'a Path, taken: Counts) -> Self {
+            let gauge = |it| Gauge {
+                held: it..it,
+                ..Gauge::default()
+            };
+            Self(folder, taken.map(gauge))
+        }
+
+        /// It delivers as far as these ordinary reports, and gives them up. Unless it is killed first, it notes which.
+        fn lose(&mut self, serials: Range<u64>, is_killed: bool) {
+            let mut runs = Runs::open(self.0, &self.1).unwrap();
+            self.1[0].lost += serials.end - serials.start;
+            (self.1[0].held.start, self.1[0].last_lost) = (serials.end, serials);
+            if !is_killed {
+                runs.losses.look_at(&self.1);
+            }
+            self.1[0].last_lost = 0..0;
+        }
+
+        fn tell(&self) -> u64 {
+            Runs::open(self.0, &self.1).unwrap().losses.tell()
+        }
+
         /// Gives the lines that it takes. It is killed once it has taken `most`, if it is offered more.
         fn send(
             &mut self,
@@ -158,27 +208,28 @@ mod tests {
             input: &str,
             most: usize,
         ) -> String {
-            let mut runs = Runs::open(self.0, self.1).unwrap();
+            let mut runs = Runs::open(self.0, &self.1).unwrap();
             let input = input.replace(' ', "\n");
             let screen = Screen {
                 input: lines_of(input.as_bytes()),
                 earlier: runs.earlier.clone(),
                 run: Run::new(key.map(Into::into), Some("!".into())),
                 if_alike,
+                is_complete: !input.ends_with('…'),
                 progress: runs.progress.clone(),
             };
             let (mut taken, mut is_killed) = (Vec::new(), false);
             let passed = screen.pass_on(|line| {
-                runs.note().unwrap();
+                runs.note(line.number).unwrap();
                 is_killed = taken.len() == most;
                 if !is_killed {
-                    self.1[usize::from(line.is_urgent(Some("!")))] += 1;
+                    self.1[usize::from(line.is_urgent(Some("!")))].held.end += 1;
                     taken.push(String::from_utf8(line.bytes).unwrap());
                 }
                 !is_killed
             });
             if !is_killed {
-                runs.close(self.1, passed.is_ok()).unwrap();
+                runs.close(&self.1, passed.is_ok()).unwrap();
             }
             match passed {
                 Err(error) if error.is::<Refused>() => "refused".into(),
@@ -193,7 +244,7 @@ mod tests {
         let lines = Vec::from_iter((0..100).map(|it| ["a", "a", "!b"][it % 3])).join(" ");
         for (key, most) in [(Some("k"), 1), (Some("k"), 37), (None, 1), (None, 37)] {
             let folder = tempfile::tempdir().unwrap();
-            let mut van = Van(folder.path(), [5, 0]);
+            let mut van = Van::new(folder.path(), [5, 0]);
             let runs = (0..100usize.div_ceil(most)).map(|_| van.send(key, Resume, &lines, most));
             assert_eq!(Vec::from_iter(runs).join(" "), lines);
             let again = key.map_or(&lines[..], |_| "");
@@ -205,7 +256,7 @@ mod tests {
     #[test]
     fn only_input_that_may_repeat_a_failed_run_is_refused_and_only_until_it_is_said_what_it_is() {
         let folder = tempfile::tempdir().unwrap();
-        let mut van = Van(folder.path(), [0, 0]);
+        let mut van = Van::new(folder.path(), [0, 0]);
         assert_eq!(van.send(None, Refuse, "a b c", 2), "a b");
         for (key, if_alike, input, taken) in [
             (None, Refuse, "a b c", "refused"),
@@ -231,12 +282,74 @@ mod tests {
     #[test]
     fn a_key_that_is_first_given_to_a_repeat_does_not_make_its_lines_new() {
         let folder = tempfile::tempdir().unwrap();
-        let mut van = Van(folder.path(), [0, 0]);
+        let mut van = Van::new(folder.path(), [0, 0]);
         assert_eq!(van.send(None, Refuse, "a b c d", 2), "a b");
         assert_eq!(van.send(Some("k"), Refuse, "a b c d", 9), "refused");
         assert_eq!(van.send(Some("k"), Resume, "a b c d", 1), "c");
         assert_eq!(van.send(Some("other"), Refuse, "a b c d", 9), "a b c d");
         assert_eq!(van.send(Some("k"), Refuse, "a b c d", 9), "d");
         assert_eq!(van.send(None, Refuse, "a b", 9), "a b");
+    }
+
+    /// Bug 4028.
+    #[test]
+    fn a_keyed_run_leaves_an_unfinished_line_for_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut van = Van::new(folder.path(), [0, 0]);
+        for (input, taken) in [("a b…", "a"), ("a b…", ""), ("a b…c d…", "b…c")] {
+            assert_eq!(van.send(Some("k"), Refuse, input, 9), taken);
+        }
+        assert_eq!(van.send(None, TakeAsNew, "x y…", 9), "x y…");
+    }
+
+    /// Bug 4029.
+    #[test]
+    fn a_killed_runs_input_is_checked_to_the_last_line_that_it_took() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut van = Van::new(folder.path(), [0, 0]);
+        let lines = Vec::from_iter((0..100).map(|it| it.to_string())).join(" ");
+        van.send(Some("k"), Refuse, &lines, 98);
+        let other = lines.replace("97", "late");
+        assert_eq!(van.send(Some("k"), Refuse, &other, 100), "refused");
+        assert_eq!(van.send(Some("k"), Refuse, &lines, 100), "98 99");
+    }
+
+    /// Bugs 4027 and 4031.
+    #[test]
+    fn a_loss_is_told_of_once_and_a_repeat_takes_just_the_lines_that_were_lost() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut van, lines) = (Van::new(folder.path(), [5, 0]), "a b !c d e f g h");
+        assert_eq!(van.send(Some("k"), Refuse, lines, 9), lines);
+        // The newest two leave no trace, and another input takes their serials.
+        van.1[0].held.end -= 2;
+        assert_eq!(van.send(Some("other"), Refuse, "x y", 9), "x y");
+        van.lose(6..8, false);
+        assert_eq!([van.tell(), van.tell()], [4, 0]);
+
+        assert_eq!(van.send(Some("k"), Refuse, lines, 3), "b d g");
+        van.lose(11..13, false);
+        assert_eq!(
+            van.send(Some("k"), Refuse, &format!("{lines} i"), 9),
+            "b h i"
+        );
+        assert_eq!(van.send(Some("k"), Refuse, &format!("{lines} i"), 9), "");
+        assert_eq!(van.send(Some("other"), Refuse, "x y", 9), "y");
+    }
+
+    /// Bug 4031.
+    #[test]
+    fn a_loss_whose_lines_are_unknown_stays_with_the_inputs_that_were_waiting() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut van = Van::new(folder.path(), [0, 0]);
+        van.send(Some("k"), Refuse, "a b c", 9);
+        van.send(Some("later"), Refuse, "d", 9);
+        van.lose(1..2, true);
+        assert_eq!(van.tell(), 1);
+        assert_eq!(van.send(Some("k"), Refuse, "a b c", 9), "");
+        let runs = Runs::open(van.0, &van.1).unwrap().earlier;
+        let doubts = runs
+            .iter()
+            .map(|it| (it.key.as_deref().unwrap(), it.may_lack));
+        assert!(doubts.eq([("later", 0), ("k", 1)]));
     }
 }

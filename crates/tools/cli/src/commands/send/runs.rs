@@ -1,32 +1,36 @@
 //! What earlier runs of `send` took, kept beside the outbox, so that a repeat of one saves nothing twice.
 //!
-//! A run notes what it is reading before it takes any of that. How much it took is what the outboxes' own counts have
-//! gained since, so that is exact however it ended. See journal/bug-848-a-repeated-send-saves-lines-twice.md.
+//! A run notes the hash of what it has read before it takes any of that. How much it took is what the outboxes' own counts
+//! have gained since, so that is exact however it ended. See journal/bug-848-a-repeated-send-saves-lines-twice.md.
 
 use std::{
     fs,
-    io::{self, Write},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use anyhow::Context;
-use authority::AtomicFile;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{
+    files::{load, store},
+    losses::{Gauges, Losses},
+    places::Places,
+};
 
 const EARLIER: &str = "runs.json";
 const CURRENT: &str = "run.json";
 /// Those that had a key, or failed. One more displaces the oldest, and a finished one before any other.
 const MAX_RUNS: usize = 1024;
-/// An input is known by so many of its first lines. Each that comes by itself costs one more write.
+/// An input is known by so many of its first lines.
 const HEAD_LINES: usize = 32;
 
 /// Of ordinary lines, and of urgent ones. Each kind is taken in order, but the second may overtake the first.
 pub type Counts = [u64; 2];
 
 /// One input, over all the runs that were given it.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub key: Option<String>,
     pub urgent_prefix: Option<String>,
@@ -34,7 +38,13 @@ pub struct Run {
     head: Vec<u64>,
     /// How many lines are known to have been read, and their running hash.
     pub read: (u64, u64),
+    /// Some may have been lost since.
     pub taken: Counts,
+    #[serde(default)]
+    places: [Places; 2],
+    /// Up to so many were lost that cannot be named.
+    #[serde(default)]
+    pub may_lack: u64,
 }
 
 impl Run {
@@ -51,6 +61,16 @@ impl Run {
             self.head.push(xxh3_64(line));
         }
         self.read = (self.read.0 + 1, xxh3_64_with_seed(line, self.read.1));
+    }
+
+    pub fn go_on_from(&mut self, first: &Self) {
+        (self.taken, self.may_lack) = (first.taken, first.may_lack);
+        self.places = first.places.clone();
+    }
+
+    /// Whether that line of that kind is saved, or waits in the outbox.
+    pub fn has(&self, kind: usize, number: u64) -> bool {
+        number < self.taken[kind] && !self.places[kind].lacks(number)
     }
 
     pub fn lines_taken(&self) -> u64 {
@@ -91,37 +111,52 @@ pub struct Runs {
     folder: PathBuf,
     pub earlier: Vec<Run>,
     pub progress: Progress,
+    pub losses: Losses,
     /// The outboxes' counts when this run began.
     from: Counts,
-    noted_head: usize,
-    /// The files have yet to be told of the last run in `earlier`.
+    /// How many lines the noted hash covers.
+    noted: u64,
+    /// The files have yet to be told of what `earlier` has.
     is_unfiled: bool,
     /// This run's count is filed, or is left to the next run.
     pub is_closed: bool,
 }
 
 impl Runs {
-    /// Call it before anything is pushed. `counts` are the outboxes' own.
-    pub fn open(folder: &Path, counts: Counts) -> anyhow::Result<Self> {
+    /// Call it before anything is pushed.
+    pub fn open(folder: &Path, gauges: &Gauges) -> anyhow::Result<Self> {
         let mut runs = Self {
             folder: folder.into(),
             earlier: load(&folder.join(EARLIER))?.unwrap_or_default(),
             progress: Progress::default(),
-            from: counts,
-            noted_head: 0,
+            losses: Losses::open(folder, gauges)?,
+            from: gauges.each_ref().map(|it| it.held.end),
+            noted: 0,
             is_unfiled: false,
             is_closed: false,
         };
-        if let Some((killed, from)) = load(&folder.join(CURRENT))? {
+        let (filed, killed) = (runs.earlier.clone(), load(&folder.join(CURRENT))?);
+        let was_killed = killed.is_some();
+        if let Some((run, from)) = killed {
+            runs.file_away(run, from, gauges);
+        }
+        // Damage that takes an outbox's newest reports puts its count back too.
+        for run in &mut runs.earlier {
+            for (places, from) in run.places.iter_mut().zip(runs.from) {
+                runs.losses.add(places.on_lost(&(from..u64::MAX)));
+            }
+        }
+        runs.file_losses(gauges);
+        if was_killed || runs.earlier != filed || *runs.losses.unfiled() != Default::default() {
             // On a full disk it can still deliver what waits.
-            runs.is_unfiled = runs.file_away(killed, from, counts).is_err();
+            runs.is_unfiled = runs.write().is_err();
         }
         Ok(runs)
     }
 
-    /// Call it between reading a line and pushing it.
-    pub fn note(&mut self) -> anyhow::Result<()> {
-        let is_news = |it: &&Run| it.head.len() > self.noted_head;
+    /// Call it between reading the line of this number and pushing it. One note covers all that has been read by then.
+    pub fn note(&mut self, number: u64) -> anyhow::Result<()> {
+        let is_news = |_: &&Run| number > self.noted;
         let run = self.progress.run().as_ref().filter(is_news).cloned();
         if let Some(run) = run {
             if self.is_unfiled {
@@ -129,17 +164,22 @@ impl Runs {
                 self.is_unfiled = false;
             }
             store(&self.folder.join(CURRENT), &(&run, self.from))?;
-            self.noted_head = run.head.len();
+            self.noted = run.read.0;
         }
         Ok(())
     }
 
-    /// How many lines of this input earlier runs took.
+    /// How many lines of this input earlier runs took, and the outbox has not lost.
     pub fn taken_earlier(&self) -> u64 {
-        self.progress.run().as_ref().map_or(0, Run::lines_taken)
+        let missing = |run: &Run| run.places.iter().map(Places::missing).sum::<u64>();
+        (self.progress.run().as_ref()).map_or(0, |it| it.lines_taken() - missing(it))
     }
 
-    pub fn close(&mut self, counts: Counts, has_succeeded: bool) -> anyhow::Result<()> {
+    pub fn may_lack(&self) -> u64 {
+        self.progress.run().as_ref().map_or(0, |it| it.may_lack)
+    }
+
+    pub fn close(&mut self, gauges: &Gauges, has_succeeded: bool) -> anyhow::Result<()> {
         let was_closed = std::mem::replace(&mut self.is_closed, true);
         let Some(mut run) = self.progress.run().clone().filter(|_| !was_closed) else {
             return Ok(());
@@ -148,7 +188,9 @@ impl Runs {
             self.settle_repeats_by(&run);
             run.head.clear();
         }
-        self.file_away(run, self.from, counts)
+        self.file_away(run, self.from, gauges);
+        self.file_losses(gauges);
+        self.write()
     }
 
     /// A run has gone on with any failed one that began alike, or was said to be new.
@@ -157,8 +199,11 @@ impl Runs {
         (self.earlier.iter_mut().filter(is_settled)).for_each(|it| it.head.clear());
     }
 
-    fn file_away(&mut self, mut run: Run, from: Counts, to: Counts) -> anyhow::Result<()> {
-        run.taken = [0, 1].map(|it| run.taken[it] + to[it].saturating_sub(from[it]));
+    fn file_away(&mut self, mut run: Run, from: Counts, gauges: &Gauges) {
+        for (kind, gauge) in gauges.iter().enumerate() {
+            let serials = from[kind]..gauge.held.end.max(from[kind]);
+            run.taken[kind] += run.places[kind].on_taken(serials, run.taken[kind]);
+        }
         let listed = self.earlier.len();
         if run.lines_taken() > 0 {
             self.settle_repeats_by(&run);
@@ -172,11 +217,24 @@ impl Runs {
                 .position(|it| it.head.is_empty());
             self.earlier.remove(finished.unwrap_or(0));
         }
-        self.write()
     }
 
-    /// After a crash between its two steps, the next run files the same run again, which is safe.
-    fn write(&self) -> anyhow::Result<()> {
+    /// Whatever else has left an outbox is saved.
+    fn file_losses(&mut self, gauges: &Gauges) {
+        let unfiled = self.losses.unfiled();
+        for run in &mut self.earlier {
+            for (kind, places) in run.places.iter_mut().enumerate() {
+                let front = gauges[kind].held.start;
+                (unfiled.serials[kind].iter()).for_each(|it| _ = places.on_lost(it));
+                run.may_lack += unfiled.unplaced[kind] * u64::from(places.has_any_before(front));
+                places.on_saved_before(front);
+            }
+        }
+    }
+
+    /// After a crash between its steps, the next run files the same run and losses again, which is safe.
+    fn write(&mut self) -> anyhow::Result<()> {
+        self.losses.store()?;
         let earlier = self.folder.join(EARLIER);
         if !self.earlier.is_empty() || earlier.exists() {
             store(&earlier, &self.earlier)?;
@@ -187,26 +245,6 @@ impl Runs {
             (fs::remove_file(&current).and_then(|()| fs::File::open(&self.folder)?.sync_all()))
                 .with_context(|| format!("cannot remove {}", current.display()))?;
         }
-        Ok(())
+        self.losses.on_filed()
     }
-}
-
-fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
-    let loaded = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        json => json.and_then(|it| Ok(serde_json::from_slice(&it)?)),
-    };
-    loaded.with_context(|| {
-        format!(
-            "cannot read {}; if it is damaged, delete it, and repeat no earlier run",
-            path.display()
-        )
-    })
-}
-
-fn store(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let mut file = AtomicFile::of(path)?;
-    (file.write_all(&serde_json::to_vec(value)?))
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(file.commit()?)
 }

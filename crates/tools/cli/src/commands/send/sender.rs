@@ -16,8 +16,9 @@ use vehicle::{Client, ClientError, DiskOutbox, Event, Outbox, PushError};
 use super::{
     lines::{Line, lines_of},
     lookup::Lookup,
+    losses::gauges,
     repeats::{IfAlike, Refused, Screen},
-    runs::{Counts, Run, Runs},
+    runs::{Run, Runs},
 };
 use crate::text::count;
 
@@ -50,8 +51,6 @@ pub struct Sender {
     ends_in_a_gap: bool,
     /// Lines of this run's input that have gone into the outbox.
     pub taken: u64,
-    /// Reports that the outbox has lost during this run, which may be an earlier run's.
-    pub lost: usize,
 }
 
 impl Sender {
@@ -60,15 +59,15 @@ impl Sender {
         (client, folder): (Client<DiskOutbox>, PathBuf),
         lookup: Lookup,
         patience: Duration,
-        (run, if_alike): (Run, IfAlike),
+        (run, if_alike, is_complete): (Run, IfAlike, bool),
     ) -> anyhow::Result<Self> {
-        let runs = Runs::open(&folder, counts(&client))?;
+        let runs = Runs::open(&folder, &gauges(&client))?;
         Ok(Self {
             client,
             lookup,
             patience,
             urgent_prefix: run.urgent_prefix.clone(),
-            input: Some(read_lines(run, if_alike, &runs)),
+            input: Some(read_lines(run, if_alike, is_complete, &runs)),
             runs,
             ready: VecDeque::new(),
             taken_early: 0,
@@ -76,17 +75,14 @@ impl Sender {
             in_doubt: 0,
             ends_in_a_gap: false,
             taken: 0,
-            lost: 0,
         })
     }
 
     pub fn send_all(&mut self) -> anyhow::Result<()> {
         let sent = self.send_in_order();
         // Otherwise the next run does it, and takes this one to have failed.
-        if let Err(error) = self
-            .runs
-            .close(counts(&self.client), sent.is_ok() && self.lost == 0)
-        {
+        let has_succeeded = sent.is_ok() && !self.has_lost_any();
+        if let Err(error) = self.runs.close(&gauges(&self.client), has_succeeded) {
             eprintln!("warning: {error:#}");
         }
         sent.map_err(|error| match self.taken_early {
@@ -96,6 +92,10 @@ impl Sender {
                 count(lines, "urgent line")
             ),
         })
+    }
+
+    fn has_lost_any(&self) -> bool {
+        self.runs.losses.untold() + self.runs.may_lack() > 0
     }
 
     /// The lines before a bad one are good reports, so they are delivered too.
@@ -109,9 +109,9 @@ impl Sender {
             return Err(self.say_roughly_where(error));
         }
         delivered.map_err(|error| self.say_where(error))?;
-        let rest = match self.lost {
-            0 => ", with all before it saved",
-            _ => "",
+        let rest = match self.has_lost_any() {
+            false => ", with all before it saved",
+            true => "",
         };
         untaken.map_or(Ok(()), |error| {
             let line = self.runs.taken_earlier() + self.taken + 1;
@@ -161,12 +161,17 @@ impl Sender {
         if self.in_doubt == 0 || self.runs.is_closed {
             return Ok(());
         }
-        let kept = counts_by(&self.client, |it| {
-            it.taken() - u64::from(it.lacks_its_newest())
-        });
-        if kept != counts(&self.client) {
-            self.ends_in_a_gap = true;
-            return self.runs.close(kept, false);
+        let (vehicle, mut kept) = (self.client.vehicle(), gauges(&self.client));
+        for (outbox, kept) in [Some(vehicle.outbox()), vehicle.urgent_outbox()]
+            .iter()
+            .zip(&mut kept)
+        {
+            if outbox.is_some_and(DiskOutbox::lacks_its_newest) {
+                (kept.held.end, self.ends_in_a_gap) = (kept.held.end - 1, true);
+            }
+        }
+        if self.ends_in_a_gap {
+            return self.runs.close(&kept, false);
         }
         self.runs.is_closed = true;
         Ok(())
@@ -205,8 +210,8 @@ impl Sender {
                 Err(RecvTimeoutError::Timeout) => break,
             }
         }
-        if !self.ready.is_empty()
-            && let Err(error) = self.runs.note()
+        if let Some(last) = self.ready.back()
+            && let Err(error) = self.runs.note(last.number)
         {
             (self.input, self.untaken) = (None, Some(error));
             self.ready.clear();
@@ -281,13 +286,16 @@ impl Sender {
 
     /// Says whether a report was saved. A warning is no reason to stop.
     fn step(&mut self, wait: Duration) -> Result<bool, ClientError> {
-        match self.client.step(wait) {
+        let stepped = self.client.step(wait);
+        if matches!(stepped, Err(ClientError::Lost(1))) && self.ends_in_a_gap && self.held() == 0 {
+            self.runs.losses.overlook(&gauges(&self.client));
+            return Ok(true);
+        } else if stepped.is_err() {
+            self.runs.losses.look_at(&gauges(&self.client));
+        }
+        match stepped {
             Ok(event) => Ok(matches!(event, Some(Event::Acked(it)) if !it.released.is_empty())),
-            Err(ClientError::Lost(1)) if self.ends_in_a_gap && self.held() == 0 => Ok(true),
             Err(warning) if warning.is_warning() => {
-                if let ClientError::Lost(count) = warning {
-                    self.lost += count;
-                }
                 eprintln!("warning: {warning}");
                 Ok(true)
             }
@@ -329,7 +337,12 @@ impl Sender {
 }
 
 /// Reads on a thread of its own, so that a line is sent when it is typed and not when the input ends.
-fn read_lines(run: Run, if_alike: IfAlike, runs: &Runs) -> Receiver<anyhow::Result<Line>> {
+fn read_lines(
+    run: Run,
+    if_alike: IfAlike,
+    is_complete: bool,
+    runs: &Runs,
+) -> Receiver<anyhow::Result<Line>> {
     let (lines, receiver) = mpsc::sync_channel(OUTBOX_LINES);
     let (earlier, progress) = (runs.earlier.clone(), runs.progress.clone());
     thread::spawn(move || {
@@ -338,21 +351,12 @@ fn read_lines(run: Run, if_alike: IfAlike, runs: &Runs) -> Receiver<anyhow::Resu
             earlier,
             run,
             if_alike,
+            is_complete,
             progress,
         };
         (screen.pass_on(|line| lines.send(Ok(line)).is_ok())).or_else(|it| lines.send(Err(it)))
     });
     receiver
-}
-
-/// How many reports each of its outboxes has ever taken.
-fn counts(client: &Client<DiskOutbox>) -> Counts {
-    counts_by(client, DiskOutbox::taken)
-}
-
-fn counts_by(client: &Client<DiskOutbox>, count: fn(&DiskOutbox) -> u64) -> Counts {
-    let vehicle = client.vehicle();
-    [Some(vehicle.outbox()), vehicle.urgent_outbox()].map(|it| it.map_or(0, count))
 }
 
 #[cfg(test)]
@@ -380,11 +384,13 @@ mod tests {
         let line = |nth| Line {
             bytes: b"a".into(),
             made: first + step * nth as u32,
+            number: nth as u64 + 1,
+            has_end: true,
         };
         let mut sender = Sender {
             client,
             lookup: Lookup::start("127.0.0.1:9".into()).unwrap(),
-            runs: Runs::open(folder.path(), [0, 0]).unwrap(),
+            runs: Runs::open(folder.path(), &Default::default()).unwrap(),
             patience: Duration::ZERO,
             urgent_prefix: None,
             input: None,
@@ -394,7 +400,6 @@ mod tests {
             in_doubt: 0,
             ends_in_a_gap: false,
             taken: 0,
-            lost: 0,
         };
 
         while sender.take() {}
