@@ -463,20 +463,17 @@ impl World {
             });
         }
         self.follow_commands();
-        // Wrong clocks can make a week pass.
-        let may_forget = !self.promises.clocks_were_always_right();
         for (key, letter) in &self.post().letters {
             let state = states.get(key);
             assert!(
-                state.is_some() || letter.accepted.is_none() || may_forget,
+                state.is_some() || letter.accepted.is_none(),
                 "{key:?} was accepted, and is lost"
             );
             let is_final = |it: &&State| !it.is_pending() && **it != State::Abandoned;
             assert!(
                 state
                     .filter(is_final)
-                    .is_none_or(|it| letter.followed == Some(*it))
-                    || may_forget,
+                    .is_none_or(|it| letter.followed == Some(*it)),
                 "the feed has not said that {key:?} is {state:?}: {letter:?}"
             );
         }

@@ -10,8 +10,8 @@ use server::{
 use wire::{CommandId, Handled};
 use wrenfield_simulation::{Damage, Fault, OnDisk, Shape, SplitStep, World};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
-const HOUR: Duration = Duration::from_secs(3600);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const HOUR: Duration = Duration::from_secs(3600);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn running(seed: u64, shape: Shape) -> World {
@@ -23,7 +23,7 @@ fn running(seed: u64, shape: Shape) -> World {
     world
 }
 
-fn small(seed: u64) -> World {
+pub fn small(seed: u64) -> World {
     running(seed, Shape::calm(3, 2, 6))
 }
 
@@ -39,24 +39,24 @@ fn carry_out(world: &mut World, request: Request) {
     world.run_until_whole(TIMEOUT);
 }
 
-fn submit(world: &mut World, sending: &Sending) -> Vec<Option<Refused>> {
+pub fn submit(world: &mut World, sending: &Sending) -> Vec<Option<Refused>> {
     let answer = world.call_mailboxes(mail::Request::Send(sending.clone().into()));
     answer.outcomes.iter().map(|it| it.refused).collect()
 }
 
-fn send(world: &mut World, vehicle: usize, setting: &str, payload: &[u8]) -> CommandId {
+pub fn send(world: &mut World, vehicle: usize, setting: &str, payload: &[u8]) -> CommandId {
     let sending = world.sign_command([vehicle], setting, payload, HOUR);
     assert_eq!(submit(world, &sending), [None]);
     sending.heading.id
 }
 
-fn states(world: &mut World, vehicle: usize) -> Vec<State> {
+pub fn states(world: &mut World, vehicle: usize) -> Vec<State> {
     let commands = world.act_on(vehicle, Action::Look, None).commands;
     commands.iter().map(|it| it.progress.state).collect()
 }
 
 /// Gives the vehicle every chance to fetch and finish what it can.
-fn drive(world: &mut World, vehicle: usize) {
+pub fn drive(world: &mut World, vehicle: usize) {
     report(world, [vehicle]);
     world.check_mailbox(vehicle);
     world.run_for(15 * SECOND);
@@ -321,7 +321,7 @@ fn a_cancel_binds_a_send_that_is_still_on_its_way() {
     assert_eq!(world.commands_handed_to(0), []);
 }
 
-fn cancel_as(world: &mut World, sender: &str, id: CommandId) -> Option<Refused> {
+pub fn cancel_as(world: &mut World, sender: &str, id: CommandId) -> Option<Refused> {
     let request = mail::Request::Act {
         action: Action::Cancel,
         id: Some(id),
@@ -426,10 +426,7 @@ fn a_crowded_shard_keeps_a_result_that_comes_hours_after_its_command_was_abandon
     }
     let bytes = others.len() * MAX_PENDING * 228;
     assert!(bytes > 16 << 20, "{bytes} bytes do not crowd it");
-    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::CutPower(id)));
-    set_clocks(&mut world, 7200);
-    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
-    world.run_until_whole(TIMEOUT);
+    let_time_pass(&mut world, 2 * HOUR);
     world.run_for(20 * SECOND);
     assert_eq!(states(&mut world, 0), [State::Abandoned]);
 
@@ -627,7 +624,7 @@ fn finish_operations(world: &mut World) {
     });
 }
 
-fn results(world: &mut World, vehicle: usize) -> usize {
+pub fn results(world: &mut World, vehicle: usize) -> usize {
     let commands = world.act_on(vehicle, Action::Look, None).commands;
     commands.iter().flat_map(|it| &it.progress.result).count()
 }
@@ -785,11 +782,18 @@ fn a_vehicles_word_that_it_has_a_command_does_not_release_it() {
     assert_eq!(results(&mut world, 0), 1);
 }
 
-fn set_clocks(world: &mut World, offset_s: i64) {
+pub fn set_clocks(world: &mut World, offset_s: i64) {
     for id in world.servers() {
         world.inflict(Fault::WallClock(id, offset_s));
     }
     world.run_for(15 * SECOND);
+}
+
+/// By every clock of every server, so that the group has run for that long. Call it once at most.
+pub fn let_time_pass(world: &mut World, span: Duration) {
+    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::ClockLeap(id, span)));
+    set_clocks(world, span.as_secs() as i64);
+    world.run_until_whole(TIMEOUT);
 }
 
 /// Vehicle 0 has a result that is dated half an hour ahead. Returns the call by which `erase` would destroy it.
@@ -1011,10 +1015,7 @@ fn a_command_that_a_restore_lost_cannot_be_cancelled_and_its_repeat_gets_its_res
 fn cancels_succeed_again_once_all_that_a_restore_lost_has_expired() {
     let (mut world, _) = lose_a_command(42, true);
     let later = 31 * 24 * HOUR;
-    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::CutPower(id)));
-    set_clocks(&mut world, later.as_secs() as i64);
-    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
-    world.run_until_whole(TIMEOUT);
+    let_time_pass(&mut world, later);
 
     let sending = world.sign_command([0], "", b"lock", later + HOUR);
     assert_eq!(submit(&mut world, &sending), [None]);

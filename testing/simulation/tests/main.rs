@@ -8,6 +8,7 @@ mod blackouts;
 mod clocks;
 mod cold_starts;
 mod commands;
+mod commands_and_clocks;
 mod confirmations;
 mod congestion;
 mod cost;

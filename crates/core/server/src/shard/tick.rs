@@ -78,7 +78,6 @@ impl Shard {
         }
         leader.judge_overdue(&view, cx);
         leader.retire_tickets(&view);
-        leader.sweep_mail(&view, cx);
         if extra_eighths != leader.ledger.flush_extra_eighths {
             leader.command(Command::ResizeFlushes { extra_eighths }, &view);
         }
@@ -94,6 +93,10 @@ impl Shard {
             && cx.directory().seeds.series() == cx.directory().latest_series()
         {
             leader.allow_for_loss(&view, cx);
+        }
+        // A letter that ended before its loss was allowed for would pass for one that was never offered.
+        if !replica.is_short() {
+            leader.sweep_mail(&view, cx);
         }
         // The calendar knows of a blackout only once the new era has committed.
         if let Some(retention) = &cx.directory().retention

@@ -119,7 +119,11 @@ impl Feed<'_> {
         // The first position that the reader would miss.
         let wanted = match cursor.since {
             _ if wants_oldest => cursor.from.max(timeline.starts),
-            Some(date) if is_new && date >= history_starts => timeline.starts,
+            // This is the date that a refusal gives, so it must lead on even if the clocks have shown it before.
+            Some(date) if is_new && date == history_starts => timeline.starts,
+            // Clocks that once leapt over a later date have not shown it, and must not keep its readers out.
+            Some(date) if is_new && date > history_starts => (state.calendar.first_shown(date))
+                .unwrap_or_else(|| state.calendar.first_dated(date, cursor.from)),
             Some(date) => state.calendar.first_dated(date, cursor.from),
             None => cursor.from,
         };
@@ -517,6 +521,37 @@ mod tests {
         let [missed, missed_none] = waiting.map(|cursor| page_after(&state, cursor));
         assert!(matches!(missed, Err(Refusal::Expired { .. })));
         assert_eq!(missed_none.unwrap().next.since, Some(WallTime(70)));
+    }
+
+    /// Bug 4046. The clocks step at 1000 and are right again at 2000, and expiry has got to `starts`.
+    #[test]
+    fn a_new_reader_is_refused_if_its_date_has_expired_whatever_the_clocks_did_next() {
+        let is_refused = |offset, starts, since| {
+            let mut state = State::new(ShardId(0));
+            state
+                .calendar
+                .add_entry(GroupTime(1000), keys::ClockOffset(offset));
+            state
+                .calendar
+                .add_entry(GroupTime(2000), Default::default());
+            state.timeline.add_reports(GroupTime(starts - 1));
+            state.timeline.flush(GroupTime(starts));
+            assert_eq!(state.timeline.starts.0, starts);
+            match page_after(&state, Cursor::since(ShardId(0), WallTime(since))) {
+                Err(Refusal::Expired { history_starts, .. }) => {
+                    page_after(&state, Cursor::since(ShardId(0), history_starts)).unwrap();
+                    true
+                }
+                other => other.is_err(),
+            }
+        };
+        assert!(is_refused(-800, 1500, 900), "it came before the slow spell");
+        assert!(!is_refused(-800, 1500, 1100), "it has come only since");
+        assert!(
+            !is_refused(50_000, 2500, 3000),
+            "the fast spell leapt over it"
+        );
+        assert!(is_refused(50_000, 2500, 2400));
     }
 
     #[test]

@@ -17,6 +17,16 @@ const MAX_STEPS: usize = 1 << 16;
 /// Likewise. A healthy group has none.
 const MAX_BLACKOUTS: usize = 256;
 
+/// A date that has come both by the clocks and by the time for which the group has run. What lapses asks for one of these.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SureDate(pub(in crate::shard) WallTime);
+
+impl SureDate {
+    pub fn is_before(self, deadline: WallTime) -> bool {
+        self.0 < deadline
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Calendar {
     /// Each offset after the first, which is 0, with the position of the first entry to have it.
@@ -210,7 +220,7 @@ impl Calendar {
 
     /// The position since which the group had run for `age` at `now`. A cold start with fast clocks looks
     /// just like a long blackout, so blackouts age nothing.
-    fn measured_back(&self, now: GroupTime, age: Duration) -> GroupTime {
+    pub fn measured_back(&self, now: GroupTime, age: Duration) -> GroupTime {
         let past = self
             .blackouts
             .iter()
@@ -222,6 +232,47 @@ impl Calendar {
                 _ => position,
             }
         })
+    }
+
+    /// The inverse of [`Self::measured_back`], as far as blackouts are known.
+    pub fn measured_on(&self, from: GroupTime, age: Duration) -> GroupTime {
+        let later = self.blackouts.iter().filter(|it| from < it.end);
+        later.fold(from + age, |position, blackout| {
+            match blackout.start.max(from) {
+                start if start < position => position + blackout.end.since(start),
+                _ => position,
+            }
+        })
+    }
+
+    /// The least that the date can be at the end of `positions`, if the clocks were right at any one of them.
+    pub fn least_date(&self, positions: Range<GroupTime>) -> WallTime {
+        let Range { start, end } = positions;
+        let start = start.min(end);
+        let taken = |by| self.steps.partition_point(|it| it.0 <= by);
+        let steps = self.steps[taken(start)..taken(end)].iter().rev().copied();
+        let mut blackouts = (self.blackouts.iter().rev().filter(|it| it.start < end)).peekable();
+        let mut unmeasured = Duration::ZERO;
+        let dates = (steps.chain([(start, self.offset_at(start))])).map(|(from, offset)| {
+            while let Some(blackout) = blackouts.next_if(|it| from < it.end) {
+                unmeasured += blackout.end.min(end).since(blackout.start);
+            }
+            offset.date_at(end - unmeasured)
+        });
+        dates.min().expect("there is at least one")
+    }
+
+    /// The position of the first entry of the root's log.
+    pub fn first_entry(&self) -> GroupTime {
+        let before_it = self.blackouts.first().filter(|it| it.start == GroupTime(0));
+        before_it.map_or(GroupTime(0), |it| it.end)
+    }
+
+    /// The first position at which the group ran and its clocks showed `date`, or at which they will.
+    pub fn first_shown(&self, date: WallTime) -> Option<GroupTime> {
+        let runs = self.runs(date..WallTime(date.0.saturating_add(1)));
+        let is_in_a_blackout = |at: &GroupTime| self.blackouts.iter().any(|it| it.contains(at));
+        runs.map(|it| it.start).find(|it| !is_in_a_blackout(it))
     }
 
     /// Just after the last position that is dated before `date`. Reports before it are older still,
@@ -290,6 +341,40 @@ mod tests {
             expire_before(&started_fast(), 1_016_000, 116_000),
             1_006_000
         );
+    }
+
+    #[test]
+    fn no_date_has_surely_come_until_the_group_has_run_for_that_long() {
+        let least = |calendar: &Calendar, from, now| {
+            (calendar.least_date(GroupTime(from)..GroupTime(now))).0
+        };
+        // The blackout counts for nothing, except since it ended.
+        assert_eq!(least(&started_fast(), 90_000, 1_004_000), 104_000);
+        assert_eq!(least(&started_fast(), 1_001_000, 1_004_000), 1_004_000);
+        assert_eq!(least(&started_fast(), 90_000, 1_010_000), 110_000);
+        assert_eq!(least(&started_fast(), 1_001_000, 1_010_000), 110_000);
+
+        // Clocks that are fast, then slow, and then right.
+        let mut calendar = Calendar::default();
+        for (at, offset) in [(20_000, 500_000), (30_000, -9_000), (40_000, 0)] {
+            calendar.add_entry(GroupTime(at), ClockOffset(offset));
+        }
+        assert_eq!(least(&calendar, 10_000, 25_000), 25_000);
+        assert_eq!(least(&calendar, 10_000, 50_000), 41_000);
+        assert_eq!(least(&calendar, 40_000, 50_000), 50_000);
+    }
+
+    #[test]
+    fn a_span_of_running_time_is_the_same_from_either_end() {
+        let (calendar, age) = (started_fast(), Duration::from_secs(AGE_S));
+        for (from, until) in [
+            (80_000, 90_000),
+            (95_000, 1_005_000),
+            (1_001_000, 1_011_000),
+        ] {
+            assert_eq!(calendar.measured_on(GroupTime(from), age).0, until);
+            assert_eq!(calendar.measured_back(GroupTime(until), age).0, from);
+        }
     }
 
     #[test]

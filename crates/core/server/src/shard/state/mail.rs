@@ -9,7 +9,7 @@ mod after_a_gap;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Bucket, GroupVersion, since_v3, since_v4};
+use directory::{Bucket, GroupVersion, since_v3, since_v4, since_v5};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::mail::{
@@ -19,6 +19,7 @@ use types::mail::{
 use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, RootPublic, SessionId};
 
 use super::{
+    calendar::SureDate,
     gateway_stops::Stops,
     mail_marks::{ANY_SENDER, Forgetting, Marks},
     spent_ids::{Fate, MAX_SPENT_IDS, SPENT_ID_BYTES, Spent, SpentIds},
@@ -123,6 +124,9 @@ pub struct Dated {
     pub time: GroupTime,
     pub date: WallTime,
     pub change: Change,
+    /// How far `date` is beyond the one that has surely come. Marks lapse by that one.
+    #[serde(with = "since_v5")]
+    pub unsure_ms: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -192,6 +196,11 @@ pub struct Changed {
 impl Letter {
     pub fn is_pending(&self) -> bool {
         self.signature.is_some()
+    }
+
+    /// Whether an erasure has taken its result, and so given it a later number than its ending did.
+    pub fn is_erased(&self) -> bool {
+        self.progress.handled.is_some_and(Handled::is_finished) && self.progress.result.is_none()
     }
 
     pub fn changed_at(&self) -> GroupTime {
@@ -269,9 +278,9 @@ impl Mailbox {
         MAILBOX_BYTES + self.spent_in_v2.len() as u64 * SPENT_ID_BYTES + self.spent.bytes()
     }
 
-    pub fn has_spent(&self, heading: &Heading, date: WallTime) -> bool {
+    pub fn has_spent(&self, heading: &Heading, date: SureDate) -> bool {
         self.spent.refuses(heading, date)
-            || (self.spent_in_v2.iter()).any(|it| it.0 == heading.id && date < it.1)
+            || (self.spent_in_v2.iter()).any(|it| it.0 == heading.id && date.is_before(it.1))
     }
 
     /// For an id that no letter has, in a group that was `founded_on` that version. It is true too if the mailbox can no
@@ -279,13 +288,13 @@ impl Mailbox {
     pub fn may_have_offered(
         &self,
         id: CommandId,
-        date: WallTime,
+        date: SureDate,
         founded_on: GroupVersion,
     ) -> bool {
         let has_a_fate = |fate| self.spent.has(id, fate, date);
         self.spent.may_have_arrived(id, date)
             || founded_on < GroupVersion::V3
-                && date < self.unlisted_until()
+                && date.is_before(self.unlisted_until())
                 && ![Fate::Cancelled, Fate::Unoffered]
                     .into_iter()
                     .any(has_a_fate)
@@ -297,24 +306,33 @@ impl Mailbox {
         self.spent.unlisted_until.unwrap_or(self.forgotten.1)
     }
 
-    fn forget(&mut self, place: usize, heading: &Heading, date: WallTime) -> Letter {
+    /// Until then a command may come that it has to refuse: one whose id it has spent, or one that is older than any which it
+    /// has forgotten.
+    pub fn needed_until(&self) -> WallTime {
+        let (issued, expires) = self.forgotten;
+        expires.max(WallTime(
+            issued.0.saturating_add(MAX_LIFE.as_millis() as u64),
+        ))
+    }
+
+    fn forget(&mut self, place: usize, heading: &Heading, date: SureDate) -> Letter {
         let (issued, expires) = self.forgotten;
         self.forgotten = (issued.max(heading.issued), expires.max(heading.expires));
         let letter = self.letters.remove(place);
         if letter.progress.state != State::Done {
             self.spent_in_v2.push((heading.id, heading.expires));
         }
-        self.spent_in_v2.retain(|(_, until)| date < *until);
+        self.spent_in_v2.retain(|(_, until)| date.is_before(*until));
         (self.spent_in_v2).drain(..self.spent_in_v2.len().saturating_sub(MAX_SPENT_IDS));
         letter
     }
 
-    fn spend(&mut self, spent: Spent, date: WallTime) {
+    fn spend(&mut self, spent: Spent, date: WallTime, sure: SureDate) {
         self.forgotten.1 = self.forgotten.1.max(spent.until);
         if !matches!(spent.fate, Fate::BarredBy(_)) {
             self.spent_in_v2.retain(|it| it.0 != spent.id);
         }
-        self.spent.add(spent, date);
+        self.spent.add(spent, date, sure);
     }
 }
 
@@ -423,13 +441,13 @@ impl Mailboxes {
     pub fn may_have_forgotten(
         &self,
         id: CommandId,
-        date: WallTime,
+        date: SureDate,
         founded_on: GroupVersion,
     ) -> bool {
         self.marks.first_issued(id, date).is_some()
             || self.mailboxes.values().any(|it| {
                 it.spent.may_have_forgotten(id, date)
-                    || founded_on < GroupVersion::V3 && date < it.unlisted_until()
+                    || founded_on < GroupVersion::V3 && date.is_before(it.unlisted_until())
             })
     }
 
@@ -454,6 +472,7 @@ impl Mailboxes {
             self.last_change = self.last_change.max(earliest);
         }
         let date = dated.date;
+        let sure = SureDate(WallTime(date.0.saturating_sub(dated.unsure_ms)));
         if let Change::HoldAll = dated.change {
             self.renumber(&mut tell);
         }
@@ -461,13 +480,13 @@ impl Mailboxes {
             let steps =
                 Vec::from_iter(this.letters(session).map(|it| (it.0.batch, step_for(it.0))));
             for (batch, step) in steps {
-                this.step(session, batch, &step, date).map(&mut tell);
+                this.step(session, batch, &step, date, sure).map(&mut tell);
             }
         };
         match dated.change {
             Change::Accept(ref sending) => self.accept(sending, date, tell),
             Change::Step(session, batch, ref step) => {
-                self.step(session, batch, step, date).map(tell);
+                self.step(session, batch, step, date, sure).map(tell);
             }
             Change::Hold(session) => each(self, session, &|_| Step::Hold {
                 may_have_arrived: false,
@@ -490,10 +509,10 @@ impl Mailboxes {
             Change::Import(ref part) => self.import(part),
             Change::Stops(ref stops) => self.stops.add(stops),
             Change::Clear => *self = Self::default(),
-            Change::Spend(session, spent) => self.amend(session, |it| it.spend(spent, date)),
+            Change::Spend(session, spent) => self.amend(session, |it| it.spend(spent, date, sure)),
             Change::Mark(ref marks) => {
                 self.marks.add(marks);
-                self.marks.make_room(date);
+                self.marks.make_room(sure);
             }
             Change::NoteUnlisted(session) => self.amend(session, |it| {
                 it.spent.unlisted_until = Some(it.unlisted_until())
@@ -581,12 +600,13 @@ impl Mailboxes {
         batch: u64,
         step: &Step,
         date: WallTime,
+        sure: SureDate,
     ) -> Option<Changed> {
         let letters = &self.of(session)?.letters;
         let place = letters.iter().position(|it| it.batch == batch)?;
         if let Step::Forget = step {
             let heading = self.batches[&batch].heading.clone();
-            let letter = self.amend(session, |it| it.forget(place, &heading, date));
+            let letter = self.amend(session, |it| it.forget(place, &heading, sure));
             self.uncount(&letter);
             return None;
         }
@@ -777,7 +797,15 @@ impl super::State {
     pub fn change_mail(&mut self, change: Change) {
         if !self.mail.is_empty() {
             let (time, date) = (self.time, self.calendar.date_of(self.time));
-            Arc::make_mut(&mut self.mail).apply(&Dated { time, date, change }, |_| {});
+            Arc::make_mut(&mut self.mail).apply(
+                &Dated {
+                    time,
+                    date,
+                    change,
+                    unsure_ms: 0,
+                },
+                |_| {},
+            );
         }
     }
 }
@@ -790,7 +818,17 @@ mod tests {
     fn assert_that_a_result_keeps_its_first_number_at_a_loss(pending_letters: u64) {
         let (time, date, van) = (GroupTime(1), WallTime(1), SessionId(0));
         let mut boxes = Mailboxes::default();
-        let apply = |to: &mut Mailboxes, change| to.apply(&Dated { time, date, change }, |_| {});
+        let apply = |to: &mut Mailboxes, change| {
+            to.apply(
+                &Dated {
+                    time,
+                    date,
+                    change,
+                    unsure_ms: 0,
+                },
+                |_| {},
+            )
+        };
         let letter = |boxes: &Mailboxes| boxes.of(van).unwrap().letters[0].clone();
         let signed = |nth| (SessionId(nth), CommandSignature([0; _]));
         let sending = Sending {

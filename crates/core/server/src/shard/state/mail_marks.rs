@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use types::mail::{Counts, ShardCounts, State};
 use wire::{CommandId, Prefix};
 
+use super::calendar::SureDate;
+
 /// Each page of a split has them all, which is about 120 kB.
 const MAX_ROLLOUTS: usize = 4096;
 /// Likewise about 60 kB. Beyond this, those of the commands that expire first go.
@@ -163,13 +165,17 @@ impl Marks {
             .filter(move |it| it.result > after)
     }
 
-    pub fn first_issued(&self, id: CommandId, date: WallTime) -> Option<WallTime> {
-        let rollout = self.rollouts.get(&id).filter(|it| date < it.expires);
+    pub fn first_issued(&self, id: CommandId, date: SureDate) -> Option<WallTime> {
+        let rollout = self
+            .rollouts
+            .get(&id)
+            .filter(|it| date.is_before(it.expires));
         Some(rollout?.first_issued)
     }
 
-    pub fn has_room_for_a_rollout(&self, date: WallTime) -> bool {
-        self.rollouts.len() < MAX_ROLLOUTS || self.rollouts.values().any(|it| it.expires <= date)
+    pub fn has_room_for_a_rollout(&self, date: SureDate) -> bool {
+        self.rollouts.len() < MAX_ROLLOUTS
+            || self.rollouts.values().any(|it| !date.is_before(it.expires))
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -230,9 +236,9 @@ impl Marks {
         }
     }
 
-    pub fn make_room(&mut self, date: WallTime) {
+    pub fn make_room(&mut self, date: SureDate) {
         if self.rollouts.len() > MAX_ROLLOUTS {
-            self.rollouts.retain(|_, it| date < it.expires);
+            self.rollouts.retain(|_, it| date.is_before(it.expires));
         }
     }
 }

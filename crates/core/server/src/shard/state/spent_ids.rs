@@ -8,6 +8,8 @@ use types::mail::{Heading, MAX_CLOCK_LEAD, MAX_LIFE};
 use wire::CommandId;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::calendar::SureDate;
+
 /// Of each [`Fate`], so that no kind pushes out another. It is enough for a setting that a parked vehicle has had
 /// changed every minute for most of a day.
 pub(super) const MAX_SPENT_IDS: usize = 1024;
@@ -67,7 +69,7 @@ impl SpentIds {
         (self.ids.len() + self.pushed_out.len()) as u64 * SPENT_ID_BYTES
     }
 
-    pub fn refuses(&self, heading: &Heading, date: WallTime) -> bool {
+    pub fn refuses(&self, heading: &Heading, date: SureDate) -> bool {
         let own = Fate::barred_by(Some(&heading.sender.name));
         let binds = |it: &Spent| it.fate == own || !matches!(it.fate, Fate::BarredBy(_));
         // A send that was on its way as a cancel came was signed before that.
@@ -79,48 +81,51 @@ impl SpentIds {
     }
 
     /// It is true too if the mailbox can no longer tell.
-    pub fn may_have_arrived(&self, id: CommandId, date: WallTime) -> bool {
+    pub fn may_have_arrived(&self, id: CommandId, date: SureDate) -> bool {
         self.with(id, date).any(|it| it.fate.may_have_arrived())
             || (self.pushed_out.iter())
-                .any(|(fate, until)| fate.may_have_arrived() && date < *until)
+                .any(|(fate, until)| fate.may_have_arrived() && date.is_before(*until))
     }
 
     /// Whether it has had no room for an id that it should still refuse.
-    pub fn has_overflowed(&self, date: WallTime) -> bool {
-        self.pushed_out.values().any(|until| date < *until)
+    pub fn has_overflowed(&self, date: SureDate) -> bool {
+        self.pushed_out.values().any(|until| date.is_before(*until))
     }
 
     /// Whether a letter that has yet to expire may have been forgotten under this id.
-    pub fn may_have_forgotten(&self, id: CommandId, date: WallTime) -> bool {
+    pub fn may_have_forgotten(&self, id: CommandId, date: SureDate) -> bool {
         let is_of_a_letter = |fate| !matches!(fate, Fate::Barred | Fate::BarredBy(_));
         self.with(id, date).any(|it| is_of_a_letter(it.fate))
-            || (self.pushed_out.iter()).any(|(fate, until)| is_of_a_letter(*fate) && date < *until)
+            || (self.pushed_out.iter())
+                .any(|(fate, until)| is_of_a_letter(*fate) && date.is_before(*until))
     }
 
-    pub fn has(&self, id: CommandId, fate: Fate, date: WallTime) -> bool {
+    pub fn has(&self, id: CommandId, fate: Fate, date: SureDate) -> bool {
         self.with(id, date).any(|it| it.fate == fate)
     }
 
-    pub fn unanswered(&self, id: CommandId, date: WallTime) -> Option<Spent> {
+    pub fn unanswered(&self, id: CommandId, date: SureDate) -> Option<Spent> {
         self.with(id, date)
             .find(|it| it.fate == Fate::Unanswered)
             .copied()
     }
 
-    fn with(&self, id: CommandId, date: WallTime) -> impl Iterator<Item = &Spent> {
+    fn with(&self, id: CommandId, date: SureDate) -> impl Iterator<Item = &Spent> {
         self.ids
             .iter()
-            .filter(move |it| it.id == id && date < it.until)
+            .filter(move |it| it.id == id && date.is_before(it.until))
     }
 
-    pub(super) fn add(&mut self, new: Spent, date: WallTime) {
+    pub(super) fn add(&mut self, new: Spent, date: WallTime, sure: SureDate) {
         let is_outdated = |it: &Spent| {
             it.id == new.id
                 && (it.fate == new.fate
                     || new.fate == Fate::Answered && it.fate == Fate::Unanswered)
         };
-        self.ids.retain(|it| date < it.until && !is_outdated(it));
-        self.ids.extend(Some(new).filter(|it| date < it.until));
+        self.ids
+            .retain(|it| sure.is_before(it.until) && !is_outdated(it));
+        self.ids
+            .extend(Some(new).filter(|it| sure.is_before(it.until)));
         let mut alike = (0..self.ids.len()).filter(|it| self.ids[*it].fate == new.fate);
         if let Some(oldest) = alike.nth_back(MAX_SPENT_IDS) {
             let until = self.ids.remove(oldest).until;

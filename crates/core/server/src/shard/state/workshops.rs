@@ -11,8 +11,8 @@ use wire::{Fingerprint, SessionId};
 /// Twice the sessions of a shard of the full fleet, in about 400 KB of each checkpoint. One more displaces the oldest.
 const MAX_RECORDED: usize = 8192;
 /// A leader makes no replacement that would displace a younger one, so a thief cannot hide its own.
-const KEPT_AT_LEAST: Duration = Duration::from_secs(90 * 24 * 3600);
-const DAY: Duration = Duration::from_secs(24 * 3600);
+pub const KEPT_AT_LEAST: Duration = Duration::from_secs(90 * 24 * 3600);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Workshops {
@@ -30,6 +30,9 @@ pub enum WorkshopChange {
         workshop: String,
         keys: Vec<Fingerprint>,
         at: WallTime,
+        /// Keys that were counted on other dates count no more. With none, those do that were within a day of `at`.
+        #[serde(with = "directory::since_v5")]
+        last_day: Option<Range<WallTime>>,
     },
 }
 
@@ -37,9 +40,17 @@ impl Workshops {
     pub fn apply(&mut self, change: &WorkshopChange) {
         match change {
             WorkshopChange::Record(record) => self.record(record),
-            WorkshopChange::Count { workshop, keys, at } => {
+            WorkshopChange::Count {
+                workshop,
+                keys,
+                at,
+                last_day,
+            } => {
                 self.counted.retain(|_, keys| {
-                    keys.retain(|_, since| at.since(*since) < DAY);
+                    keys.retain(|_, since| match last_day {
+                        Some(dates) => dates.contains(since),
+                        None => at.since(*since) < DAY,
+                    });
                     !keys.is_empty()
                 });
                 let counted = self.counted.entry(workshop.clone()).or_default();
@@ -107,15 +118,20 @@ impl Workshops {
         usize::from(since(count)) <= 2 * between.count()
     }
 
-    pub fn has_room_for(&self, count: usize, now: WallTime) -> bool {
-        let is_recent = |it: &&Replacement| now.since(it.at) < KEPT_AT_LEAST;
+    /// If those from `kept_from` on must stay.
+    pub fn has_room_for(&self, count: usize, kept_from: WallTime) -> bool {
+        let is_recent = |it: &&Replacement| it.at >= kept_from;
         self.replacements.iter().filter(is_recent).count() + count <= MAX_RECORDED
     }
 
     /// The keys that count against a workshop's limit now.
-    pub fn counted_for(&self, workshop: &str, now: WallTime) -> impl Iterator<Item = u64> {
+    pub fn counted_for(
+        &self,
+        workshop: &str,
+        last_day: Range<WallTime>,
+    ) -> impl Iterator<Item = u64> {
         let keys = self.counted.get(workshop).into_iter().flatten();
-        keys.filter(move |(_, since)| now.since(**since) < DAY)
+        keys.filter(move |(_, since)| last_day.contains(since))
             .map(|(key, _)| *key)
     }
 
@@ -193,11 +209,11 @@ mod tests {
     fn a_full_record_has_room_only_once_its_oldest_have_been_kept_long_enough() {
         let mut workshops = Workshops::default();
         (1..=MAX_RECORDED as u64).for_each(|it| record(&mut workshops, SessionId(it), it, false));
-        let later = |ms| WallTime(KEPT_AT_LEAST.as_millis() as u64 + ms);
+        let later = |ms: u64| WallTime(1 + ms);
 
         assert!(!workshops.has_room_for(1, later(0)));
         assert!(workshops.has_room_for(1, later(1)) && !workshops.has_room_for(2, later(1)));
-        record(&mut workshops, SessionId(0), later(1).0, false);
+        record(&mut workshops, SessionId(0), MAX_RECORDED as u64 + 1, false);
         assert_eq!(workshops.all().len(), MAX_RECORDED);
         assert!(workshops.of(SessionId(1)).is_empty());
     }
@@ -239,9 +255,11 @@ mod tests {
             workshop: "leeds".into(),
             keys: vec![key(1), key(2), key(2)],
             at: WallTime(1),
+            last_day: None,
         });
-        let counted = |name, ms| workshops.counted_for(name, WallTime(ms)).count();
         let day = DAY.as_millis() as u64;
+        let last_day = |ms: u64| WallTime((ms + 1).saturating_sub(day))..WallTime(ms + 1000);
+        let counted = |name, ms| workshops.counted_for(name, last_day(ms)).count();
 
         assert_eq!([0, day, day + 1].map(|it| counted("leeds", it)), [2, 2, 0]);
         assert_eq!(counted("york", 1), 0);

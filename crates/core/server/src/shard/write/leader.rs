@@ -99,7 +99,11 @@ pub(crate) struct LeaderView<'a> {
     /// Monotonic.
     pub now: Duration,
     pub time: GroupTime,
+    /// For labels, and for refusing what has expired. Only [`age`](super::age) says whether something is old.
     pub date: WallTime,
+    /// [`Self::time`], unless that follows a blackout which the calendar has yet to hear of.
+    pub measured_until: GroupTime,
+    pub sure_date: std::cell::OnceCell<crate::shard::state::calendar::SureDate>,
     pub epochs: Epochs,
     pub headroom: Headroom,
     pub out_of_space: bool,

@@ -4,6 +4,7 @@
 //! place in its session (`reorder`), and answers with a verdict once the entry has committed (`commit`).
 
 pub mod admission;
+mod age;
 mod alarms;
 pub(super) mod backup_requests;
 mod calls;

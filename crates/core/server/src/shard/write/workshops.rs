@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use directory::GroupVersion;
 use keys::WallTime;
 use types::{ListedReplacement, Replacement, TrackerKey, WorkshopRefusal, WorkshopRequest};
 use wire::{Fingerprint, SessionId};
@@ -10,7 +11,10 @@ use wire::{Fingerprint, SessionId};
 use super::leader::{Leader, LeaderView};
 use crate::{
     Refusal,
-    shard::state::{Command, Stage, workshops::WorkshopChange},
+    shard::state::{
+        Command, Stage,
+        workshops::{DAY, KEPT_AT_LEAST, WorkshopChange},
+    },
 };
 
 impl Leader {
@@ -90,7 +94,10 @@ impl Leader {
             });
         }
         if let Some(first) = new.first()
-            && !self.ledger.workshops.has_room_for(new.len(), view.date)
+            && !self
+                .ledger
+                .workshops
+                .has_room_for(new.len(), view.dates_within(KEPT_AT_LEAST).start)
         {
             return Err(WorkshopRefusal::RecordFull(first.session));
         } else if is_dry_run {
@@ -113,7 +120,12 @@ impl Leader {
         is_dry_run: bool,
         view: &LeaderView<'_>,
     ) -> Result<(), WorkshopRefusal> {
-        let counted = BTreeSet::from_iter(self.ledger.workshops.counted_for(workshop, view.date));
+        let last_day = view.dates_within(DAY);
+        let counted = BTreeSet::from_iter(
+            self.ledger
+                .workshops
+                .counted_for(workshop, last_day.clone()),
+        );
         let mut keys = keys.to_vec();
         keys.retain(|it| !counted.contains(&it.0.get()));
         let left = limit.saturating_sub(counted.len() as u32);
@@ -121,7 +133,13 @@ impl Leader {
             return Err(WorkshopRefusal::OverLimit { limit, left });
         } else if !is_dry_run && !keys.is_empty() {
             let (workshop, at) = (workshop.into(), view.date);
-            let change = WorkshopChange::Count { workshop, keys, at };
+            let last_day = (self.ledger.version >= GroupVersion::V5).then_some(last_day);
+            let change = WorkshopChange::Count {
+                workshop,
+                keys,
+                at,
+                last_day,
+            };
             self.command(Command::Workshop(change), view);
         }
         Ok(())

@@ -227,12 +227,18 @@ impl Leader {
     ) -> Result<Admission, Refused> {
         let (letters, session) = (self.mail.boxes.letters(id), self.session(id, view));
         let stays = |(letter, batch): &(&Letter, &Batch)| {
-            letter.is_pending() && !is_replaceable(letter, batch, &heading.setting)
+            letter.is_pending()
+                && view.date < batch.heading.expires
+                && !is_replaceable(letter, batch, &heading.setting)
         };
-        let first_issued = self.mail.boxes.marks.first_issued(heading.id, view.date);
+        let first_issued = self
+            .mail
+            .boxes
+            .marks
+            .first_issued(heading.id, view.sure_date());
         let issued = first_issued.map_or(heading.issued, |it| it.min(heading.issued));
         let may_have_had_it =
-            |it: &Mailbox| issued <= it.forgotten.0 || it.has_spent(heading, view.date);
+            |it: &Mailbox| issued <= it.forgotten.0 || it.has_spent(heading, view.sure_date());
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
             // Nothing shows whose command that result is of, or what it said.
             if it.has_no_sender() {
@@ -334,14 +340,18 @@ impl Leader {
         let mailbox = self.mail.boxes.of(session);
         let may_have_arrived = match unknown {
             Some(id)
-                if mailbox.is_some_and(|it| it.may_have_offered(id, view.date, founded_on)) =>
+                if mailbox
+                    .is_some_and(|it| it.may_have_offered(id, view.sure_date(), founded_on)) =>
             {
                 true
             }
-            Some(id) if mailbox.is_some_and(|it| it.spent.has(id, Fate::Cancelled, view.date)) => {
+            Some(id)
+                if mailbox
+                    .is_some_and(|it| it.spent.has(id, Fate::Cancelled, view.sure_date())) =>
+            {
                 false
             }
-            Some(_) => view.time < end_of_doubt,
+            Some(_) => view.measured_until < end_of_doubt,
             None => letters.iter().any(|it| it.1),
         };
         let is_full = self.mail.boxes.totals().bytes > MAX_BYTES_FOR_CANCELS;

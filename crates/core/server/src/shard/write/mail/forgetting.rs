@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use directory::GroupVersion;
 use keys::WallTime;
-use types::mail::{MAX_CLOCK_LEAD, MAX_LIFE, State};
+use types::mail::State;
 use wire::{CommandId, SessionId};
 
 use super::{Leader, LeaderView, MAX_BYTES};
@@ -13,6 +13,7 @@ use crate::shard::state::{
     mail_marks::{Marks, Rollout},
     spent_ids::{Fate, Spent},
 };
+use crate::shard::write::age::LONGEST_LIFE;
 
 /// A mailbox remembers this many of the letters that ended last, for this long and until they expire. Those that
 /// are done, the others that were offered, and the rest are counted apart, so that no kind pushes out another.
@@ -59,10 +60,7 @@ impl Leader {
         sender: Option<&str>,
         view: &LeaderView<'_>,
     ) {
-        let (until, fate) = (
-            later(view.date, MAX_LIFE + MAX_CLOCK_LEAD),
-            Fate::barred_by(sender),
-        );
+        let (until, fate) = (later(view.date, LONGEST_LIFE), Fate::barred_by(sender));
         self.note_unlisted(session, view);
         self.change_mail(Change::Spend(session, Spent { id, until, fate }), view);
     }
@@ -85,12 +83,15 @@ impl Leader {
                 it.progress.may_have_arrived,
             )
         };
-        // By when they ended, since one that waited for a parked vehicle ends long after those behind it.
+        // By when they ended, since one that waited for a parked vehicle ends long after those behind it. An erasure
+        // renumbers the letters that it takes, which had all ended before those that it spares.
+        let order = |it: &Letter| (!it.is_erased(), it.change);
         let ended_later = (all.iter())
-            .filter(|it| !it.is_pending() && kind(it) == kind(letter) && it.change > letter.change);
+            .filter(|it| !it.is_pending() && kind(it) == kind(letter) && order(it) > order(letter));
         let is_pushed_out = all.len() > ENDED_KEPT && ended_later.count() >= ENDED_KEPT;
-        let is_older_than = |age| letter.changed_at() + age < view.time;
-        let is_due = batch.heading.expires <= view.date && is_older_than(ENDED_KEPT_FOR);
+        let is_older_than = |age| view.has_run_for(age, letter.changed_at());
+        let is_due =
+            is_older_than(ENDED_KEPT_FOR) && !view.sure_date().is_before(batch.heading.expires);
         let must_make_room = self.is_short_of_room() && is_older_than(ENDED_KEPT_AT_LEAST);
         // A vehicle works on one at a time, so its word on a later one ends the wait.
         let may_get_a_result = || {
@@ -124,10 +125,13 @@ impl Leader {
         let id = heading.id;
         let spend = |until| Change::Spend(session, Spent { id, until, fate });
         if progress.state == State::Replaced {
-            let is_shared = boxes.marks.first_issued(heading.id, view.date).is_some()
+            let is_shared = boxes
+                .marks
+                .first_issued(heading.id, view.sure_date())
+                .is_some()
                 || batch.is_for_many()
                     && boxes.totals().bytes > SHARE_IDS_FROM_BYTES
-                    && boxes.marks.has_room_for_a_rollout(view.date);
+                    && boxes.marks.has_room_for_a_rollout(view.sure_date());
             let rollout = Rollout {
                 first_issued: heading.issued,
                 expires: heading.expires,

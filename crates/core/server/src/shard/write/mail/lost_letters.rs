@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use directory::GroupVersion;
 use keys::{GroupTime, WallTime};
-use types::mail::{Heading, MAX_CLOCK_LEAD, MAX_LIFE, Sending, State};
+use types::mail::{Heading, Sending, State};
 use wire::{CommandId, CommandSignature, Handled, Receipt, SessionId};
 
 use super::{Leader, LeaderView, MAX_BYTES_FOR_LATE_RESULTS};
@@ -16,6 +16,7 @@ use crate::shard::state::{
     mail_marks::ANY_SENDER,
     spent_ids::Fate,
 };
+use crate::shard::write::age::LONGEST_LIFE;
 
 /// A vehicle has one command at a time, so each loss leaves it at most one. With no limit, a vehicle that made them
 /// up could push out results that nobody had read, and so stop the feed's readers.
@@ -61,7 +62,9 @@ impl Leader {
 
     /// Until then, any id may be that of a lost command which has yet to expire.
     pub(super) fn end_of_doubt(&self, view: &LeaderView<'_>) -> GroupTime {
-        (self.last_loss(view)).map_or(GroupTime(0), |it| it + MAX_LIFE + MAX_CLOCK_LEAD)
+        (self.last_loss(view)).map_or(GroupTime(0), |it| {
+            view.state.calendar.measured_on(it, LONGEST_LIFE)
+        })
     }
 
     /// A lost history may have had any command that was signed before this.
@@ -77,12 +80,12 @@ impl Leader {
         view: &LeaderView<'_>,
     ) -> Option<WallTime> {
         let mailboxes = sessions.iter().filter_map(|it| self.mail.boxes.of(*it));
-        let overflowed = mailboxes.filter(|it| it.spent.has_overflowed(view.date));
+        let overflowed = mailboxes.filter(|it| it.spent.has_overflowed(view.sure_date()));
         // A loss that has yet to be applied has no span, and begins where the state ends.
         let recent = (view.state.lost_spans())
-            .filter(|it| view.time < it.positions.end + MAX_LIFE + MAX_CLOCK_LEAD);
+            .filter(|it| !view.has_run_for(LONGEST_LIFE, it.positions.end));
         let began = recent.fold(view.state.time, |first, it| first.min(it.began()));
-        let lost = dates_of(began, view).filter(|_| view.time < self.end_of_doubt(view));
+        let lost = dates_of(began, view).filter(|_| view.measured_until < self.end_of_doubt(view));
         overflowed.map(|it| it.forgotten.0).chain(lost).min()
     }
 
@@ -149,8 +152,8 @@ impl Leader {
     ) -> bool {
         let boxes = &self.mail.boxes;
         let spent = boxes.of(session).map(|it| &it.spent);
-        let forgotten = spent.and_then(|it| it.unanswered(id, view.date));
-        let is_a_repeat = spent.is_some_and(|it| it.has(id, Fate::Answered, view.date));
+        let forgotten = spent.and_then(|it| it.unanswered(id, view.sure_date()));
+        let is_a_repeat = spent.is_some_and(|it| it.has(id, Fate::Answered, view.sure_date()));
         if forgotten.is_none() && (is_a_repeat || self.last_loss(view).is_none()) {
             return true;
         }

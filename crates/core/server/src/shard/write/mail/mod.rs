@@ -14,7 +14,7 @@ mod totals;
 
 use std::collections::BTreeMap;
 
-use directory::{Credential, Directory, Identity, Signed};
+use directory::{Credential, Directory, GroupVersion, Identity, Signed};
 use keys::{GroupTime, WallTime};
 use types::mail::{MAX_BYTES, Sender, State};
 use wire::SessionId;
@@ -103,8 +103,7 @@ fn standing<'a>(sender: &Sender, directory: &'a Directory) -> Standing<'a> {
 }
 
 impl Leader {
-    fn draft_mail(&mut self, change: Change, time: GroupTime, date: WallTime) {
-        let dated = Dated { time, date, change };
+    fn draft_mail(&mut self, dated: Dated) {
         let Postbag {
             boxes,
             feed,
@@ -121,7 +120,18 @@ impl Leader {
     }
 
     pub(super) fn change_mail(&mut self, change: Change, view: &LeaderView<'_>) {
-        self.draft_mail(change, view.time.max(view.state.time), view.date);
+        let may_say_so = self.ledger.version >= GroupVersion::V5;
+        let sure = if may_say_so {
+            view.sure_date().0
+        } else {
+            view.date
+        };
+        self.draft_mail(Dated {
+            time: view.time.max(view.state.time),
+            date: view.date,
+            change,
+            unsure_ms: view.date.0 - sure.0,
+        });
     }
 
     /// Drafts the step only if it changes the letter, so that no replay reaches the log.
@@ -136,8 +146,14 @@ impl Leader {
 
     pub(super) fn hold_all_mail(&mut self, time: GroupTime, date: WallTime) {
         if self.mail.boxes.totals().pending > 0 {
-            Change::after_a_loss(self.ledger.version)
-                .for_each(|it| self.draft_mail(it, time, date));
+            for change in Change::after_a_loss(self.ledger.version) {
+                self.draft_mail(Dated {
+                    time,
+                    date,
+                    change,
+                    unsure_ms: 0,
+                });
+            }
         }
     }
 
@@ -178,12 +194,22 @@ impl Leader {
         let Some(mailbox) = boxes.of(session) else {
             return;
         };
-        if mailbox.letters.is_empty() && mailbox.forgotten.1 <= view.date {
+        if mailbox.letters.is_empty() && !view.sure_date().is_before(mailbox.needed_until()) {
             return self.change_mail(Change::Drop(session), view);
         }
         let mut steps = Vec::new();
+        // One that is past its date is not offered, but waits in case the clocks are fast. It must not follow a later one.
+        let last_unexpired = (boxes.letters(session).rev())
+            .find(|(it, batch)| it.is_pending() && view.date < batch.heading.expires)
+            .map(|it| it.0.batch);
         for (letter, batch) in boxes.letters(session).filter(|it| it.0.is_pending()) {
-            if batch.heading.expires <= view.date {
+            let expires = batch.heading.expires;
+            if expires <= view.date
+                && (Some(letter.batch) < last_unexpired
+                    || !view
+                        .sure_date_since(letter.accepted_at())
+                        .is_before(expires))
+            {
                 steps.push((letter.batch, Step::End(State::Expired)));
             } else if let Standing::Ended = standing(&batch.heading.sender, cx.directory()) {
                 steps.push((letter.batch, Step::End(State::Revoked)));

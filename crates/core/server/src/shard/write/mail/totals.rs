@@ -74,7 +74,7 @@ impl Leader {
             .map(|(sender, until)| (sender.into(), until))
             .collect();
         let is_in_doubt = !counts.uncounted_until.is_empty()
-            && boxes.may_have_forgotten(id, view.date, directory.founded_on());
+            && boxes.may_have_forgotten(id, view.sure_date(), directory.founded_on());
         counts.none_forgotten_at = (!is_in_doubt).then_some(view.date);
         counts.lost_until = self.date_of_last_loss(view);
         // A leader that had been deposed would give old counts.
@@ -148,7 +148,7 @@ impl Leader {
                 [ANY_SENDER, sender].contains(&whose) && heading.issued < until
             };
             let has_missed_any = boxes.marks.uncounted().any(may_be_its)
-                && boxes.may_have_forgotten(id, view.date, directory.founded_on());
+                && boxes.may_have_forgotten(id, view.sure_date(), directory.founded_on());
             let tally = Tally {
                 sender: sender.clone(),
                 bucket,
