@@ -36,6 +36,8 @@ const MAX_YEARS_FROM_WALL_CLOCKS: u32 = 25;
 const ERAS_REMEMBERED: usize = 16;
 /// How often the monotonic clock's pace is compared with the wall clock's.
 const PACE_INTERVAL: Duration = Duration::from_millis(100);
+/// A server that hears some peer this often is in touch, and learns from their stamps whether its own pace is slow.
+const IN_TOUCH_WITHIN: Duration = Duration::from_secs(2);
 const DAY: Duration = Duration::from_secs(86_400);
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
@@ -102,6 +104,10 @@ pub(crate) struct Clock {
     /// Both of our clocks when they were last compared. If the monotonic one had lost time, also how much of
     /// that the date has yet to make up.
     compared: (WallTime, Duration, Option<Duration>),
+    /// Whether a peer of its era has been heard this turn, and when one last was before that.
+    heard: (bool, Option<Duration>),
+    /// What the date has gained since then on the word of our wall clock alone.
+    made_up: Duration,
 }
 
 impl Clock {
@@ -135,7 +141,7 @@ impl Clock {
             .filter(|_| self.can_age(&agreed))
             .and_then(|stamp| agreed.date_at(stamp.time()))
         {
-            self.date = Some((date, now));
+            (self.date, self.made_up) = (Some((date, now)), Duration::ZERO);
         }
     }
 
@@ -173,6 +179,7 @@ impl Clock {
         }
         if self.era == Some(stamp.era) {
             self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
+            self.heard.0 = true;
         } else if !self.is_of_later_era(stamp) {
             self.foreign_ns = self.foreign_ns.max(stamp.since_1970_ns);
         }
@@ -249,6 +256,7 @@ impl Clock {
             self.foreign_ns = 0;
         }
         let measured_ns = self.nanos(now).max(self.heard_ns);
+        self.prefer_peers_to_the_wall_clock(now);
         self.catch_date_up(Duration::from_nanos(measured_ns - self.nanos(now)), now);
         self.make_up_for_a_slow_pace(now);
         let jump = Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns));
@@ -269,13 +277,29 @@ impl Clock {
 
     /// A peer is ahead of our monotonic clock, which may have run slow and taken the date with it. Or the peer's
     /// may have leapt, so the date follows only as far as our wall clock agrees.
-    fn catch_date_up(&mut self, missed: Duration, now: Duration) {
+    fn catch_date_up(&mut self, missed: Duration, now: Duration) -> Duration {
         let behind = self.date(now).map(|date| self.wall.since(date));
-        if let Some(((date, set_at), behind)) = self.date.as_mut().zip(behind) {
+        let gain = missed.min(behind.unwrap_or_default());
+        if let Some((date, set_at)) = &mut self.date {
             // A young process's clock has too little behind it to take the whole gain.
-            let gain = missed.min(behind);
             date.0 += gain.saturating_sub(*set_at).as_millis() as u64;
             *set_at = set_at.saturating_sub(gain);
+        }
+        gain
+    }
+
+    /// A wall clock that is being slewed looks just like a slow pace. So a server that turns out to have been in touch
+    /// gives back what it has made up.
+    fn prefer_peers_to_the_wall_clock(&mut self, now: Duration) {
+        let (true, before) = self.heard else {
+            return;
+        };
+        self.heard = (false, Some(now));
+        let made_up = std::mem::take(&mut self.made_up);
+        if let Some((_, set_at)) = &mut self.date
+            && before.is_some_and(|it| now.saturating_sub(it) <= IN_TOUCH_WITHIN)
+        {
+            *set_at += made_up;
         }
     }
 
@@ -292,7 +316,8 @@ impl Clock {
         let owed = lost + had_lost.unwrap_or_default();
         let was_right = |date| self.wall.since(date) <= owed + MAX_CLOCK_ERROR / 2;
         if had_lost.is_some() && has_lost && self.date(now).is_some_and(was_right) {
-            self.catch_date_up(owed, now);
+            let gain = self.catch_date_up(owed, now);
+            self.made_up += gain;
         }
         let left = had_lost.map_or(lost, |_| Duration::ZERO);
         self.compared = (self.wall, now, has_lost.then_some(left));
@@ -343,6 +368,31 @@ mod tests {
         }
         let date = clock.date(monotonic(15_000)).unwrap();
         date.ms_ahead_of(WallTime(15_000))
+    }
+
+    /// Bug 4052. A peer is heard twice a second for 100 s, and no check-in sets the date.
+    #[test]
+    fn a_server_that_is_in_touch_keeps_the_date_whichever_of_its_clocks_has_the_wrong_pace() {
+        for (wall_percent, monotonic_percent) in [(108, 100), (100, 60)] {
+            let era = Era(0);
+            let mut clock = Clock {
+                era: Some(era),
+                date: Some((WallTime(0), Duration::ZERO)),
+                ceiling_ns: u64::MAX,
+                ..Clock::new(0)
+            };
+            for ms in (0..100_000).step_by(10) {
+                let now = Duration::from_millis(ms * monotonic_percent / 100);
+                clock.wall = WallTime(ms * wall_percent / 100);
+                if ms % 500 == 0 {
+                    let since_1970_ns = ms * 1_000_000;
+                    clock.hear(Stamp { era, since_1970_ns });
+                }
+                clock.end_turn(now);
+                let error = clock.date(now).unwrap().ms_ahead_of(WallTime(ms));
+                assert!(error.abs() < 250, "{error} ms out at {ms} ms");
+            }
+        }
     }
 
     #[test]
