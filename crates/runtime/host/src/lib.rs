@@ -6,6 +6,7 @@
 
 pub mod fs;
 mod scheduler;
+mod starter;
 pub mod stderr;
 pub mod sync;
 pub mod tcp;

@@ -15,22 +15,21 @@ use std::{
 use crate::{
     Scheduler, WaitKey,
     scheduler::{simulated, wake},
+    starter::{self, Pending, Started, patiently},
     with_scheduler,
 };
 
 pub struct JoinHandle(Thread);
 
 enum Thread {
-    Real(thread::JoinHandle<()>),
+    Real(Started),
     Simulated { is_finished: Arc<AtomicBool> },
 }
 
+/// It neither fails nor waits. If the machine has no room for a thread, the work begins once it has.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle {
     let Some(scheduler) = simulated() else {
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
-        return JoinHandle(Thread::Real(
-            thread.expect("the system has no room for another thread"),
-        ));
+        return JoinHandle(Thread::Real(starter::start(name, work)));
     };
     let is_finished = Arc::new(AtomicBool::new(false));
     let handle = JoinHandle(Thread::Simulated {
@@ -54,8 +53,7 @@ impl JoinHandle {
 
     pub fn join(self) {
         match self.0 {
-            // A panic has already been printed, and in a server has ended the process.
-            Thread::Real(thread) => drop(thread.join()),
+            Thread::Real(thread) => thread.join(),
             Thread::Simulated { is_finished } => {
                 let scheduler = simulated().expect("a simulated thread is joined by another");
                 while !is_finished.load(Ordering::Relaxed) {
@@ -130,7 +128,7 @@ pub fn sleep(span: Duration) {
     }
 }
 
-/// Gives each input a thread, for work that mostly waits. A simulation takes them in turn.
+/// Gives each input a thread, for work that mostly waits. Those for which there is no room are taken in turn, as all are in a simulation.
 pub fn map_in_parallel<T: Send, U: Send, const N: usize>(
     inputs: [T; N],
     work: impl Fn(T) -> U + Sync,
@@ -138,26 +136,43 @@ pub fn map_in_parallel<T: Send, U: Send, const N: usize>(
     if simulated().is_some() {
         return inputs.map(work);
     }
+    let all = inputs.map(|input| Pending::new(|| work(input)));
     thread::scope(|scope| {
-        let threads = inputs.map(|input| scope.spawn(|| work(input)));
-        threads.map(|thread| {
-            thread
-                .join()
-                .expect("a panic on any thread stops the server")
+        let start = |it| thread::Builder::new().spawn_scoped(scope, move || Pending::run(it));
+        let threads = all.each_ref().map(|it| (it, start(it)));
+        threads.map(|(it, thread)| match thread {
+            Ok(thread) => (thread.join()).expect("a panic on any thread stops the server"),
+            Err(_) => it.run(),
         })
     })
 }
 
+/// Fails unless so many more threads could run just now.
+pub fn check_room_for(count: usize) -> std::io::Result<()> {
+    let gate = std::sync::RwLock::new(());
+    thread::scope(|scope| {
+        let closed = gate.write();
+        let start = |_| thread::Builder::new().spawn_scoped(scope, || drop(gate.read()));
+        let threads = Vec::from_iter((0..count).map(start));
+        drop(closed);
+        threads
+            .into_iter()
+            .try_for_each(|it| it.map(|it| drop(it.join())))
+    })
+}
+
 /// Does `work` on a new thread of the machine's own, for a library that keeps state in thread-locals.
-/// A simulation stands still meanwhile, so `work` must wait for no other thread.
+/// A simulation stands still meanwhile, so `work` must wait for no other thread. It waits until there is room for one.
 pub fn with_fresh_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let stopped_at = simulated().map(|scheduler| (scheduler.now(), scheduler.since_1970()));
-    let work = || match stopped_at {
+    let work = Pending::new(|| match stopped_at {
         Some((now, since_1970)) => with_scheduler(Rc::new(Standstill { now, since_1970 }), work),
         None => work(),
-    };
-    thread::scope(|scope| scope.spawn(work).join())
-        .unwrap_or_else(|panic| panic::resume_unwind(panic))
+    });
+    thread::scope(|scope| {
+        patiently(|| thread::Builder::new().spawn_scoped(scope, || work.run())).join()
+    })
+    .unwrap_or_else(|panic| panic::resume_unwind(panic))
 }
 
 /// Keeps the real clock out of a simulation, and turns what would be a deadlock into a panic.

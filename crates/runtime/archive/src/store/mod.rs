@@ -5,6 +5,7 @@ mod clock;
 mod folder;
 mod foreign_keys;
 mod range_copies;
+mod threads;
 mod upload;
 mod versions;
 
@@ -142,18 +143,12 @@ pub struct Listed {
 impl Store {
     /// Sends nothing yet. `credentials_file` need not exist, and is read again after any failure.
     pub fn new(url: &str, credentials_file: &Path) -> Result<Self, Error> {
-        let mut runtime = runtime::Builder::new_multi_thread();
-        let runtime = runtime
-            .worker_threads(2)
-            .max_blocking_threads(32)
-            .thread_name("archive-io")
-            .on_thread_start(host::thread::lower_priority)
-            .enable_all()
-            .build();
         Ok(Self::on(Backend::Real {
             location: url.parse()?,
             credentials_file: credentials_file.to_owned(),
-            runtime: Some(runtime.map_err(|error| Error::Unavailable(error.to_string()))?),
+            runtime: Some(threads::start().map_err(|error| {
+                Error::Unavailable(format!("cannot start its threads: {error}"))
+            })?),
         }))
     }
 
