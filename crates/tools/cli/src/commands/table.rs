@@ -1,6 +1,11 @@
 //! `table`: keeps an archive readable as a Delta Lake table.
 
-use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use archive::{Location, Store};
@@ -34,6 +39,10 @@ pub struct Table {
     // the archive. Turn it on when a scheduler runs the command. See journal/the-table.md.
     #[arg(long)]
     once: bool,
+    /// Accept a folder whose path Polars misreads, such as one with a space, since no reader uses Polars on that path
+    // Off by default, since Polars would give erased reports. See journal/bug-4100-polars-gave-erased-reports.md.
+    #[arg(long)]
+    no_polars: bool,
     #[command(flatten)]
     logging: Logging,
 }
@@ -42,6 +51,11 @@ impl Table {
     pub fn run(self) -> anyhow::Result<()> {
         self.logging.start()?;
         let location = Location::from_operator(&self.url)?;
+        if let Location::Folder(folder) = &location
+            && !self.no_polars
+        {
+            check_for_polars(folder)?;
+        }
         if let Some(file) = &self.archive_env {
             ensure!(file.is_file(), "there is no file {}", file.display());
         }
@@ -95,6 +109,20 @@ impl Table {
             }
         }
     }
+}
+
+/// Polars finds no deletion vectors under a path that a URL must escape, and then gives the rows that they leave out.
+fn check_for_polars(folder: &Path) -> anyhow::Result<()> {
+    // A reader follows links too. A folder that is missing is named later.
+    let real = folder.canonicalize().unwrap_or_else(|_| folder.into());
+    ensure!(
+        !Location::Folder(real.clone()).to_string().contains('%'),
+        "Polars would give erased reports from a table in {}, since that path has a space, an accent or another character \
+         that a URL must escape. Mount the folder at a plain path, as with `mount --bind`, and use that path here and in \
+         every reader. If no reader uses Polars on this path, give --no-polars",
+        real.display()
+    );
+    Ok(())
 }
 
 /// A restore that is refused, interrupted or still copying has a folder with no marker and no backup. So has a group

@@ -18,6 +18,9 @@ use api::{Cursor, FeedPage, WallTime, feed::FeedReport};
 
 use crate::{local::die_with_this_process, reach::Reach, selection::Saved};
 
+/// Among the committed cursors, this comes before the date of a blackout that no record has told of yet.
+const UNTOLD_BLACKOUT: &str = "blackout-";
+
 /// `EX_TEMPFAIL`, from sysexits.h.
 const TRY_AGAIN: i32 = 75;
 
@@ -46,6 +49,13 @@ pub fn find_helper(name: &str) -> Option<Command> {
     Some(command)
 }
 
+/// What a lane last committed.
+#[derive(Default)]
+pub struct Committed {
+    pub saved: Saved,
+    pub untold_blackout: Option<WallTime>,
+}
+
 pub struct Helper {
     process: Child,
     lines: Vec<u8>,
@@ -58,7 +68,7 @@ impl Helper {
     pub fn start(
         command: &mut Command,
         on_commit: impl Fn(WallTime) + Send + 'static,
-    ) -> anyhow::Result<(Self, Saved)> {
+    ) -> anyhow::Result<(Self, Committed)> {
         let had_run = HAS_RUN.load(Ordering::Relaxed);
         command.envs(had_run.then_some(("WRENFIELD_LANE_HAS_RUN", "1")));
         command.env("WRENFIELD_SINK_AWAITS_COMMITS", "1");
@@ -79,7 +89,7 @@ impl Helper {
         };
         let saved = line.strip_prefix("ready ");
         let committed = match saved.context("its helper is of another version")? {
-            "" => Saved::default(),
+            "" => Committed::default(),
             saved => parse(saved).context("cannot read the committed cursors")?,
         };
         HAS_RUN.store(true, Ordering::Relaxed);
@@ -108,12 +118,14 @@ impl Helper {
         &mut self,
         cursors: impl Iterator<Item = &'c Cursor>,
         reaches: &[Reach],
+        untold_blackout: Option<WallTime>,
         until: Option<WallTime>,
     ) -> anyhow::Result<()> {
         self.commits.send(until).ok();
         let cursors: Vec<_> = cursors
             .map(Cursor::to_string)
             .chain(reaches.iter().map(Reach::to_string))
+            .chain(untold_blackout.map(|it| format!("{UNTOLD_BLACKOUT}{}", it.0)))
             .collect();
         writeln!(self.lines, "commit {}", serde_json::to_string(&cursors)?)?;
         self.write()
@@ -151,7 +163,8 @@ impl Drop for Helper {
     }
 }
 
-fn parse(committed: &str) -> anyhow::Result<Saved> {
+fn parse(committed: &str) -> anyhow::Result<Committed> {
+    let mut untold_blackout = None;
     let mut saved = Saved {
         has_run: true,
         ..Saved::default()
@@ -159,10 +172,15 @@ fn parse(committed: &str) -> anyhow::Result<Saved> {
     for text in serde_json::from_str::<Vec<&str>>(committed)? {
         if let Some(reach) = Reach::parse(text) {
             saved.reaches.push(reach?);
+        } else if let Some(date) = text.strip_prefix(UNTOLD_BLACKOUT) {
+            untold_blackout = Some(WallTime(date.parse()?));
         } else {
             let cursor: Cursor = text.parse()?;
             saved.cursors.insert(cursor.shard, cursor);
         }
     }
-    Ok(saved)
+    Ok(Committed {
+        saved,
+        untold_blackout,
+    })
 }

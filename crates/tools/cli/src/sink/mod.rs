@@ -62,7 +62,9 @@ impl Sink {
     fn deliver(&mut self, stop: &AtomicBool) -> anyhow::Result<()> {
         let (delivered, lane) = (self.delivered.clone(), self.lane);
         let on_commit = move |until| delivered.set(lane.to_string(), until);
-        let (mut helper, mut saved) = Helper::start(&mut self.helper, on_commit)?;
+        let (mut helper, committed) = Helper::start(&mut self.helper, on_commit)?;
+        // A topic has only records, so the next one tells of a blackout. Until then its date is committed with the cursors.
+        let (mut saved, mut blackout) = (committed.saved, committed.untold_blackout);
         let selection = Selection::of_lane(self.lane, self.since, self.skip_lost);
         // A root that the first commit lacks is taken for one that came later.
         let layout = match saved.has_run {
@@ -75,10 +77,10 @@ impl Sink {
 
         let mut cursors = by_shard(starts.cursors);
         // Or a rerun would take `--since 15min` for a later time.
-        helper.commit(cursors.values(), &saved.reaches, None)?;
+        helper.commit(cursors.values(), &saved.reaches, blackout, None)?;
         let (mut committed_at, mut read) = (Instant::now(), lag::Read::default());
-        // A topic has only records, so the next one tells of a blackout. Until then the cursors stay before it.
-        let (mut blackout, mut moves) = (None, BTreeMap::new());
+        let scope = self.group.scope();
+        let is_read = |it: &ShardId| scope.reaches_under(it.prefix(), &layout) != Some(false);
         loop {
             match pages
                 .receiver
@@ -90,10 +92,7 @@ impl Sink {
                     blackout = blackout.into_iter().chain(began).min();
                     helper.add(&page, &mut blackout)?;
                     read.add(&page, times::now());
-                    moves.extend(cursor_moves(&page));
-                    while blackout.is_none()
-                        && let Some((shard, cursor)) = moves.pop_first()
-                    {
+                    for (shard, cursor) in cursor_moves(&page) {
                         match cursor {
                             Some(cursor) => cursors.insert(shard, cursor),
                             None => cursors.remove(&shard),
@@ -105,8 +104,8 @@ impl Sink {
             }
             // Even with nothing new, since only a commit shows that the lane is still ours.
             if committed_at.elapsed() >= COMMIT_EVERY {
-                let until = read.until(cursors.keys().copied(), times::now());
-                helper.commit(cursors.values(), &saved.reaches, until)?;
+                let until = read.until(cursors.keys().copied().filter(is_read), times::now());
+                helper.commit(cursors.values(), &saved.reaches, blackout, until)?;
                 committed_at = Instant::now();
                 if stop.load(Ordering::Relaxed) {
                     return helper.finish();
