@@ -1,10 +1,10 @@
-"""`--also copies`: a fleet of mixed firmware. Today's vehicles copy their packets, and the rest run the previous release's code."""
+"""`--also copies`: a fleet of mixed firmware. Today's vehicles copy their packets, and the rest run 0.3.0's code, which never does."""
 
 import importlib
 import sys
 from pathlib import Path
 
-from previous_release import PREVIOUS, previous
+from previous_release import previous
 
 
 def is_old(van: int) -> bool:
@@ -13,7 +13,7 @@ def is_old(van: int) -> bool:
 
 def fleets() -> list[tuple]:
     """The work of each fleet's process, and its arguments."""
-    return [(new_fleet,), (old_fleet, Path(previous("source", PREVIOUS), "examples/python"))]
+    return [(new_fleet,), (old_fleet, Path(previous("source", "0.3.0"), "examples/python"))]
 
 
 def new_fleet(root: str, seed: int) -> None:

@@ -24,7 +24,7 @@ import settings
 from faults import Faults
 from limited import issue_a_limited_reader
 from mailboxes import Mailboxes
-from previous_release import PREVIOUS
+from previous_release import BESIDE_TODAYS, PREVIOUS
 from readers import Feed, Reader, Refused, persist
 from rough import KINDS, Rough
 from statuses import Statuses, WatchedRig
@@ -77,7 +77,8 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
         self.copies, self.moves, self.told_to_leave = {}, 0, set()
         self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
-        self.is_finalised = not options.upgrade
+        # Whether the group has the features of version 4.
+        self.is_finalised = options.upgrade in (None, PREVIOUS)
         g.before_a_start = partial(settings.before_a_start, self, random.Random(f"{options.seed} settings"))
         self.world.set(crowded=[], has_junk="junk" in options.also)
         self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
@@ -95,7 +96,7 @@ class Stage(Faults, Rough, Mailboxes, Statuses):
             self.start_broker()
         for _ in range(30):
             self.enrol(dice)
-        if options.upgrade in (None, PREVIOUS):
+        if options.upgrade in (None, *BESIDE_TODAYS):
             self.use_every_feature()
         else:
             self.record("founded_before_version_3")

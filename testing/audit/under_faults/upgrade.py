@@ -1,12 +1,12 @@
 """`--upgrade`: a group of the previous release goes forward, back and forward again, and is finalised. A group
-that an earlier release has founded is first upgraded to the previous one."""
+that 0.1.0 or 0.2.0 has founded is first upgraded to 0.3.0."""
 
 import random
 import time
 
 import light
 from group import BINARY
-from previous_release import PREVIOUS, previous
+from previous_release import BESIDE_TODAYS, previous
 from world import spawn
 
 # A server counts under these whatever a peer sent that it cannot read.
@@ -15,7 +15,8 @@ UNREAD = "bad_frame", "invalid_directory", "invalid_entry"
 
 def roll(stage):
     """Amid the faults and the operator's other work."""
-    old, new = previous(release=PREVIOUS), BINARY
+    founder = stage.options.upgrade
+    old, new = previous(release=founder if founder in BESIDE_TODAYS else BESIDE_TODAYS[0]), BINARY
     spawn(stage.record, watch, stage)
     # A removed server's frames count as bad too, so removals wait for the last pass.
     stage.may_remove = False

@@ -11,8 +11,9 @@ from group import Group
 
 SCRIPT = Path(__file__).resolve().parents[3] / "scripts/previous-release"
 NO_HISTORY = 77
-# The only release whose servers run beside today's.
-PREVIOUS = "0.3.0"
+PREVIOUS = "0.4.0"
+# The releases whose servers run beside today's, oldest first.
+BESIDE_TODAYS = "0.3.0", PREVIOUS
 
 
 def previous(part="wrenfield", release="0.1.0"):

@@ -7,10 +7,10 @@ from pathlib import Path
 
 from group import BINARY, Group, is_refused, verdict
 from https import call
-from previous_release import PREVIOUS, previous
+from previous_release import previous
 from steps import need, say
 
-old = previous(release=PREVIOUS)
+old = previous(release="0.3.0")
 g = Group([1] * 5, binary=old).found()
 g.must("enroll", "van")
 need(g.send("van", ["seller"], via=1), "an ack")

@@ -29,8 +29,8 @@ expected, address = group.expected, group.addresses(group.count)[0]
 group.dial("clock", 3 * 365 * 86400, "operator", *group.ids)
 os.environ.update(LD_PRELOAD=group.shim, DIALS=f"{group.root}/dialoperator")
 group.start(*group.ids)
-# Today's servers serve on the formats of 0.3.0, and on no earlier ones.
-if COMMIT != "c0e8f559":
+# Today's servers serve on the formats of 0.3.0 and 0.4.0, and on no earlier ones.
+if COMMIT not in ("c0e8f559", "1b59288f"):
     had_no_mandate = COMMIT == "470dfff1"
     assert ("the root allows history to go to" in group.migrate(declares_wiped=False)) == had_no_mandate
 everything_is_as_it_was()

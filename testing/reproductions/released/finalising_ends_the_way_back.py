@@ -1,7 +1,7 @@
 """Follows docs/upgrading.md on a group of the previous release. Any server can go back until the upgrade is
 finalised. After that the old binary is refused by name and changes nothing, and earlier copies still restore.
 
-The argument names an earlier release, from which that group has itself been upgraded."""
+The arguments name the release that founded the group, and the one that it runs. Each is 0.3.0 by default."""
 
 import glob
 import os
@@ -11,10 +11,10 @@ import sys
 from pathlib import Path
 
 from group import BINARY, verdict
-from previous_release import PREVIOUS, previous
+from previous_release import BESIDE_TODAYS, previous
 from restore_rig import Fleet, wait_for
 
-OLD, FOUNDER = previous(release=PREVIOUS), previous(release=sys.argv[1] if sys.argv[1:] else PREVIOUS)
+FOUNDER, OLD = (previous(release=it) for it in [*sys.argv[1:], BESIDE_TODAYS[0], BESIDE_TODAYS[0]][:2])
 
 
 def install(binary, *servers):
@@ -89,8 +89,8 @@ query = [OLD, "query", "van", "--credentials", partner, "--api", f"{group.net}.2
 read = sp.run(query, capture_output=True, text=True, timeout=120)
 assert read.returncode == 0 and all(it in read.stdout for it in sent), read
 group.kill(1)
-old_binary_is_refused("is in format 5", "server", "--config", group.config(1))
-old_binary_is_refused("its format is 26", "enroll", "another")
+old_binary_is_refused("is in format 6", "server", "--config", group.config(1))
+old_binary_is_refused("its format is 27", "enroll", "another")
 
 # An empty disk has nothing by which to refuse it.
 shutil.rmtree(group.data(1))
@@ -109,7 +109,7 @@ del group.config
 group.must_restore("--revoked", "/dev/null")
 group.await_health()
 assert "nothing is left to do" in group.must("upgrade", "--finalise")
-assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v5.*")) for it in group.servers)
+assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v6.*")) for it in group.servers)
 group.enroll("later")
 assert group.report("later", ["restored"], patience=60) and group.query("later") == (["restored"], 0)
 verdict(False, "servers went back until the upgrade was finalised, and the old binary was refused after that")

@@ -11,7 +11,8 @@ from group import BINARY, is_refused, need, verdict, wait_for
 from machines import Machines
 from previous_release import previous
 
-old = previous(release="0.3.0")
+RELEASE = sys.argv[1] if sys.argv[1:] else "0.3.0"
+old = previous(release=RELEASE)
 g = Machines([2, 2, 1], binary=old).found()
 g.do("enroll", "van", most=0)
 if not g.send("van", ["hello"], via=1):
@@ -33,11 +34,11 @@ def failures(round):
 
 
 if failed := [it[0] for it in STATUSES if read(*it).returncode]:
-    verdict(True, f"before the upgrade is finalised, 0.3.0's {failed} fail")
+    verdict(True, f"before the upgrade is finalised, {RELEASE}'s {failed} fail")
 g.do("upgrade", "--finalise")
 for call in ("status",), ("vehicle", "van"):
-    if not is_refused(read(*call), "does not know group version 4"):
-        verdict(True, f"0.3.0's `{call[0]}` works, so the changelog asks for too much")
+    if not is_refused(read(*call), "does not know group version 5"):
+        verdict(True, f"{RELEASE}'s `{call[0]}` works, so the changelog asks for too much")
 
 if failures("before"):
     sys.exit("set-up failed: the old readers fail already")
@@ -55,4 +56,4 @@ try:
     failed = failures("after") + ["the running follower"] * (follower.poll() is not None)
 finally:
     follower.kill()
-verdict(failed, f"of 0.3.0's readers, these failed: {', '.join(failed) or 'none'}")
+verdict(failed, f"of {RELEASE}'s readers, these failed: {', '.join(failed) or 'none'}")

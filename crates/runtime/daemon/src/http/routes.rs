@@ -49,14 +49,17 @@ async fn health(Extension(caller): Api, headers: HeaderMap) -> Reply {
 async fn directory(Extension(caller): Api, headers: HeaderMap) -> Reply {
     let seen = caller.call(Call::Look).await?;
     let mut directory = scopes::directory_for(&caller.holder.scope, &seen.directory);
-    // Release 0.3.0's consumers could read nothing with an issuer's record in it, or a dated reader's. An admin is
-    // given them all, since it may sign the list again.
+    // Release 0.3.0's consumers could read nothing with an issuer's record in it, a dated reader's, or light voters.
+    // A group has those only once it is finalised, when that release can sign nothing.
     let version = headers.get(api::VERSION_HEADER);
-    if !caller.is_admin() && version.is_some_and(|it| it == "3") {
+    if version.is_some_and(|it| it == "3") {
         let mut records = Vec::from(directory.signed.credentials);
         records.retain(|it| !matches!(it.value.holder, Identity::Issuer(_)));
         records.retain(|it| it.value.limits.as_ref().is_none_or(|it| it.since.is_none()));
         directory.signed.credentials = records.into();
+        if directory.redundancy == directory::Redundancy::Light {
+            directory.redundancy = directory::Redundancy::Coded;
+        }
     }
     Ok(Json(directory).into_response())
 }
