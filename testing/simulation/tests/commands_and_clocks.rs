@@ -119,3 +119,16 @@ fn a_mailbox_refuses_an_older_value_for_as_long_as_that_can_live() {
     assert!(world.act_on(0, Action::Look, None).commands.is_empty());
     assert_eq!(submit(&mut world, &older), [Some(Refused::TooOld)]);
 }
+
+/// Bug 4206's fix must not let these in.
+#[test]
+fn slow_clocks_let_no_older_value_replace_a_newer_one() {
+    let mut world = small(6);
+    let older = world.sign_command([0], "speed", b"90", DAY);
+    world.run_for(Duration::from_secs(660));
+    send(&mut world, 0, "speed", b"50");
+
+    mislead(&mut world, -660, false);
+
+    assert_eq!(submit(&mut world, &older), [Some(Refused::TooOld)]);
+}

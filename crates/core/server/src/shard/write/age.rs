@@ -41,6 +41,14 @@ impl LeaderView<'_> {
         WallTime(first.saturating_sub(DATE_SLACK_MS))..WallTime(last.saturating_add(DATE_SLACK_MS))
     }
 
+    /// Whether a command that was `issued` then is surely newer than one from `other`, which only fast clocks can have taken.
+    /// The clocks may be slow now instead, so it must have a date that they have only just come to for the first time.
+    pub(super) fn outdates_a_misdated(&self, issued: WallTime, other: WallTime) -> bool {
+        let is_recent = |shown: GroupTime| shown + MAX_CLOCK_LEAD >= self.measured_until;
+        other.since(self.date) > MAX_CLOCK_LEAD
+            && (self.state.calendar.first_shown(issued)).is_some_and(is_recent)
+    }
+
     fn start_of_last(&self, age: Duration) -> GroupTime {
         let calendar = &self.state.calendar;
         (calendar.measured_back(self.measured_until, age)).max(calendar.first_entry())

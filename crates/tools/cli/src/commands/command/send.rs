@@ -147,6 +147,13 @@ impl Send {
             let again = format!("some may have it, so repeat or cancel it with --id {id}");
             queued.context(again)?;
             ensure!(failures.is_empty(), "{failures}");
+            let abandoned = tally.count_of(|it| it == State::Abandoned);
+            ensure!(
+                abandoned == 0,
+                "this command was abandoned for {}, which may have done it or may yet; look at `wrenfield command status`, \
+                 and send it under a new --key only where that is safe",
+                text::count(abandoned, "vehicle")
+            );
             let is_in_vain =
                 |it: State| !(it.is_pending() || matches!(it, State::Done | State::Replaced));
             let in_vain = tally.count_of(is_in_vain);

@@ -237,8 +237,10 @@ impl Leader {
             .marks
             .first_issued(heading.id, view.sure_date());
         let issued = first_issued.map_or(heading.issued, |it| it.min(heading.issued));
-        let may_have_had_it =
-            |it: &Mailbox| issued <= it.forgotten.0 || it.has_spent(heading, view.sure_date());
+        let may_have_had_it = |it: &Mailbox| {
+            issued <= it.forgotten.0 && !view.outdates_a_misdated(issued, it.forgotten.0)
+                || it.has_spent(heading, view.sure_date())
+        };
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
             // Nothing shows whose command that result is of, or what it said.
             if it.has_no_sender() {
@@ -268,7 +270,7 @@ impl Leader {
         may_have_been_lost: bool,
         view: &LeaderView<'_>,
     ) {
-        let outdated = self.outdated_values(session, setting);
+        let outdated = self.outdated_values(session, setting, view);
         let newest = self
             .mail
             .boxes
@@ -292,7 +294,7 @@ impl Leader {
     }
 
     /// The value that was signed last stands, so that a call which comes late cannot undo a later one.
-    fn outdated_values(&self, session: SessionId, name: &str) -> Vec<u64> {
+    fn outdated_values(&self, session: SessionId, name: &str, view: &LeaderView<'_>) -> Vec<u64> {
         if name.is_empty() {
             return Vec::new();
         }
@@ -301,7 +303,10 @@ impl Leader {
             batch.heading.setting == name
                 && (letter.is_pending() || letter.progress.may_have_arrived)
         });
+        let newest = letters.clone().next_back().map(|it| it.1.heading.issued);
+        let is_misdated = |issued| newest.is_some_and(|it| view.outdates_a_misdated(it, issued));
         let latest = counts
+            .filter(|(_, it)| !is_misdated(it.heading.issued))
             .max_by_key(|(_, it)| it.heading.issued)
             .map(|it| it.0.batch);
         let replaced = letters.filter(|(letter, batch)| {
