@@ -238,20 +238,31 @@ fn an_added_root_goes_on_after_an_unsafe_recovery() {
     assert_is_served(&mut world, vehicle);
 }
 
-#[test]
-fn a_server_that_has_not_heard_of_a_root_cannot_finish_a_rekey() {
-    let mut world = one_region(6);
-    let stale = ServerId(10);
-    world.inflict(Fault::Kill(stale));
+/// Adds a root while `stale` hears nothing, and runs until just before it hears again. It keeps running, since a server
+/// that has just started takes no command at all.
+fn add_root_unheard_by(world: &mut World, stale: ServerId) -> (ShardId, usize) {
+    let (began, lasts) = (world.now(), seconds(30));
+    let others = Vec::from_iter(world.servers().into_iter().filter(|&id| id != stale));
+    world.inflict(Fault::Partition {
+        from: others,
+        to: vec![stale],
+        lasts,
+        one_way: false,
+        stalls: false,
+    });
     world.run_for(seconds(5));
     let root = world.add_root(SITE);
-    let vehicle = enroll(&mut world, root);
-    assert_is_served(&mut world, vehicle);
+    let vehicle = enroll(world, root);
+    assert_is_served(world, vehicle);
+    world.run_for(began + lasts - world.now() - Duration::from_millis(1));
+    (root, vehicle)
+}
 
-    world.inflict(Fault::Restart(stale, OnDisk::Kept));
-    while world.health_of(stale).is_none() {
-        world.run_for(Duration::from_micros(100));
-    }
+#[test]
+fn a_server_that_has_not_heard_of_a_root_cannot_finish_a_rekey() {
+    let (mut world, stale) = (one_region(6), ServerId(10));
+    let (root, _) = add_root_unheard_by(&mut world, stale);
+
     let answer = world.answer_at(stale, Request::Rekey { id: 1 });
     assert_eq!(answer.err(), Some(Refusal::Unavailable(LogId::Shard(root))));
     world.run_for(seconds(2));
@@ -262,25 +273,8 @@ fn a_server_that_has_not_heard_of_a_root_cannot_finish_a_rekey() {
 #[test]
 fn a_server_that_has_not_heard_of_a_root_does_not_disown_its_vehicles() {
     let (mut world, stale) = (one_region(8), ServerId(10));
-    world.inflict(Fault::Kill(stale));
-    world.run_for(seconds(5));
-    let root = world.add_root(SITE);
-    let vehicle = enroll(&mut world, root);
-    assert_is_served(&mut world, vehicle);
+    let (root, vehicle) = add_root_unheard_by(&mut world, stale);
 
-    // It takes the request before any frame that could tell it.
-    let others = Vec::from_iter(world.servers().into_iter().filter(|&id| id != stale));
-    world.inflict(Fault::Partition {
-        from: others,
-        to: vec![stale],
-        lasts: seconds(1),
-        one_way: true,
-        stalls: true,
-    });
-    world.inflict(Fault::Restart(stale, OnDisk::Kept));
-    while world.health_of(stale).is_none() {
-        world.run_for(Duration::from_micros(100));
-    }
     let revoke = |session| Request::Revoke { session };
     let answer = world.answer_at(stale, revoke(world.session_of(vehicle)));
     assert!(
