@@ -4,7 +4,7 @@ Status: fixed. Found by a tester of the operator's tools.
 
 With 1,450 credentials on record, `root roll` changed the folder and was then answered 413, at every repeat. The folder refused other commands until the group followed, so a stolen root could not be replaced.
 
-The order has every record twice, and its route took 1 MiB. Nothing tied any route's limit to how large a directory may be. Bugs [4066](bug-4066-a-large-restored-group-could-not-bootstrap.md) and [4067](bug-4067-a-large-region-could-not-be-given-up.md) had the same cause, and `recover` and `credential publish` would have failed next.
+The order has every record twice, and its route took 1 MiB. Nothing tied any route's limit to how large a directory may be. Bugs [4066](bug-4066-a-large-restored-group-could-not-bootstrap.md) and [4067](bug-4067-a-large-region-could-not-be-given-up.md) had the same cause, and so had bug 4248, in which `credential publish` failed with 3,000 records. `recover` would have failed next.
 
 - The four routes that carry a layout, the statements or something of every shard take 48 MiB. Only an admin's body is read that far.
 - `/v1/credentials` stays at 1 MiB, since any key may call it, and a long list would hold up the loop. The client sends a list in parts.

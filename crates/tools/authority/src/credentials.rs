@@ -17,6 +17,7 @@ use crate::{
     delegate::{DELEGATION_FILE, Delegation},
     files,
     paths::{FOUNDING_FILE, PLAN_FILE},
+    root::Root,
 };
 
 /// Reads [`Paths::credential_list`] or [`Paths::revocations`], or a copy of either.
@@ -24,15 +25,21 @@ pub fn read_credential_list(file: &Path) -> Result<Vec<Signed<Credential>>, Erro
     files::read_json(file)
 }
 
+/// A server is removed instead, and a root retired.
+fn is_revocable(record: &Credential) -> bool {
+    !matches!(record.holder, Identity::Server(_) | Identity::Root(_))
+}
+
 impl Authority {
     /// Every credential issued here, and what the group was last seen to know.
     pub fn credentials(&self) -> Result<CredentialList, Error> {
         let file = self.paths().credential_list();
-        Ok(if file.exists() {
-            read_credential_list(&file)?.into()
-        } else {
-            CredentialList::default()
-        })
+        let mut list = match file.exists() {
+            true => read_credential_list(&file)?.into(),
+            false => CredentialList::default(),
+        };
+        (self.paths()).add_revocations(&mut list, self.directory().group, &self.root)?;
+        Ok(list)
     }
 
     /// Keeps `more`, which must have been [verified](orders::Folder::verified), among the records here.
@@ -48,10 +55,7 @@ impl Authority {
     }
 
     pub(crate) fn write_credentials(&self, list: &CredentialList) -> Result<(), Error> {
-        // A server is removed instead, and a root retired.
-        let revocable = list
-            .iter()
-            .filter(|it| !matches!(it.holder, Identity::Server(_) | Identity::Root(_)));
+        let revocable = list.iter().filter(|it| is_revocable(it));
         let revocations = Vec::from_iter(revocable.map(|it| {
             self.sign(Credential {
                 revoked: true,
@@ -154,6 +158,47 @@ impl Authority {
 }
 
 impl Paths {
+    /// For when the authority cannot be opened. It takes them up whenever it reads its own records.
+    pub fn note_revocations(&self, records: &CredentialList) -> Result<(), Error> {
+        let _lock = files::lock(self.dir())?;
+        let mut all = self.noted_revocations()?;
+        all.merge(records);
+        files::write_secret_json(&self.revoked_without_the_key(), &all)
+    }
+
+    fn noted_revocations(&self) -> Result<CredentialList, Error> {
+        let file = self.revoked_without_the_key();
+        let noted = file.exists().then(|| read_credential_list(&file));
+        Ok(noted.transpose()?.unwrap_or_default().into())
+    }
+
+    /// The file lies beside [`Self::revocations`], so it may do just what that could: revoke a key that is on record,
+    /// whichever root signed for that.
+    pub(crate) fn add_revocations(
+        &self,
+        list: &mut CredentialList,
+        group: u64,
+        root: &Root,
+    ) -> Result<(), Error> {
+        for noted in Vec::from(self.noted_revocations()?) {
+            let ours = list.rival_of(&noted.value);
+            match ours.filter(|it| it.key == noted.value.key) {
+                _ if !noted.value.revoked || !is_revocable(&noted.value) => {}
+                Some(ours) if ours.revoked => {}
+                Some(ours) => {
+                    let revoked = Credential {
+                        revoked: true,
+                        ..ours.clone()
+                    };
+                    list.insert(Signed::new(revoked, group, &root.for_handshakes()));
+                }
+                None if noted.is_from(group, &root.public()) => list.insert(noted),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Tells the credentials folders here to believe no server that `provisioner` has certified.
     pub fn distrust_provisioner(&self, provisioner: &Identity) -> Result<(), Error> {
         self.credentials_folders()

@@ -179,6 +179,11 @@ impl Paths {
         self.dir.join("revocations.json")
     }
 
+    /// The records that `credential revoke` has published from here while the root key was locked or away.
+    pub(crate) fn revoked_without_the_key(&self) -> PathBuf {
+        self.dir.join("revoked-credentials.json")
+    }
+
     pub fn credential_list(&self) -> PathBuf {
         self.authority().join("credentials.json")
     }

@@ -138,6 +138,7 @@ impl OldAuthority {
         founding.signed.series = Some(*series.handshake_key());
         let mut credentials =
             CredentialList::from(read_credential_list(&self.paths.credential_list())?);
+        (self.paths).add_revocations(&mut credentials, old.id, &self.root)?;
         let (kept, mut foreign) = orders::rollover::records_to_keep(
             &credentials,
             old.signed,

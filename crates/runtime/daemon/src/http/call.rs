@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
     access::Access,
+    earlier_reports,
     failure::Unavailable,
     scopes,
     shares::{FREE_ANSWER_BYTES, Share, Taken},
@@ -154,7 +155,11 @@ impl<T> Responder<T> {
 impl Responder<Result<Answer, Refusal>> {
     /// The loop makes pages faster than they can be encoded, so those that wait for that count against the share too.
     pub fn answer_with_data(self, mut answer: Answer, access: &Access) {
-        scopes::narrow(&self.holder.scope, &mut answer, &access.directory.layout);
+        let (scope, layout) = (&self.holder.scope, &access.directory.layout);
+        if let Err(why) = earlier_reports::check_feed(scope, &answer, layout) {
+            return drop(self.answer.send(Err(why)));
+        }
+        scopes::narrow(scope, &mut answer, layout);
         let room = match bytes_in(&answer) {
             bytes if bytes as u64 <= FREE_ANSWER_BYTES => Ok(None),
             bytes => (self.share.take_memory(bytes).map(Some)).ok_or(Unavailable::NoRoom),

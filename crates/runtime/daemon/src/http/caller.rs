@@ -88,7 +88,9 @@ impl Caller {
                 start,
                 limit,
             }) if let first @ 1.. = self.holder.scope.first_report(session) => {
-                earlier_reports::read((session, first), start, limit, ask).await?
+                let layout = &self.directory()?.layout;
+                let date = earlier_reports::date_in_doubt(&self.holder.scope, layout);
+                earlier_reports::read((session, first), date, start, limit, ask).await?
             }
             _ => ask(request).await?,
         };

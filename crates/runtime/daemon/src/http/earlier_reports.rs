@@ -1,19 +1,41 @@
 //! Keeps from a reader the reports that came before its [first](Scope::first_report) of each vehicle.
 //!
 //! They are treated as if they had expired, which every read already allows for.
+//!
+//! All of them were received before the credential's date. But an unsafe recovery gives the numbers of lost reports to
+//! new ones. A read that would withhold one of those is refused, or its reader would never know that it lacks them.
 
-use api::{Missing, Scope, Start};
+use api::{Missing, Scope, Start, WallTime};
+use directory::Layout;
 use server::{Answer, ListedVehicle, Query, Refusal, Request};
 use wire::SessionId;
 
+use super::failure::Unavailable;
+
+/// The date from which no report may be withheld, if the numbers in `scope` may have been given out again.
+pub fn date_in_doubt(scope: &Scope, layout: &Layout) -> Option<WallTime> {
+    (scope.limits().since).filter(|_| layout.unsafe_recoveries.count > 0)
+}
+
+/// Call it before a page of the feed is narrowed.
+pub fn check_feed(scope: &Scope, answer: &Answer, layout: &Layout) -> Result<(), Unavailable> {
+    let (Answer::Feed(page), Some(date)) = (answer, date_in_doubt(scope, layout)) else {
+        return Ok(());
+    };
+    let mut reports = page.reports.iter();
+    let later = reports.find(|it| it.received >= date && it.seq < scope.first_report(it.session));
+    later.map_or(Ok(()), |it| Err(Unavailable::Renumbered(it.session)))
+}
+
 /// Stands in for [`Query::Reports`] where the caller begins at report `first`, so that no page is empty or short for what has
 /// been left out. `ask_the_loop` makes a call as it is.
-pub async fn read<E, F: Future<Output = Result<Result<Answer, Refusal>, E>>>(
+pub async fn read<F: Future<Output = Result<Result<Answer, Refusal>, Unavailable>>>(
     (session, first): (SessionId, u64),
+    date_in_doubt: Option<WallTime>,
     start: Start,
     limit: u32,
     ask_the_loop: impl Fn(Request) -> F,
-) -> Result<Result<Answer, Refusal>, E> {
+) -> Result<Result<Answer, Refusal>, Unavailable> {
     let ask = |start, limit| {
         ask_the_loop(Request::Query(Query::Reports {
             session,
@@ -44,6 +66,16 @@ pub async fn read<E, F: Future<Output = Result<Result<Answer, Refusal>, E>>>(
         page.kept_from = page
             .kept_from
             .or(Some(first.min(page.end)).filter(|it| *it > 0));
+        if let (Some(date), Some(last)) = (date_in_doubt, first.min(page.end).checked_sub(1)) {
+            let is_later = |it: &server::Report| it.seq == last && it.received >= date;
+            match ask(Start::From(last), 1).await? {
+                Ok(Answer::Reports(withheld)) if withheld.reports.iter().any(is_later) => {
+                    return Err(Unavailable::Renumbered(session));
+                }
+                Err(refusal) if refusal.is_transient() => return Ok(Err(refusal)),
+                _ => {}
+            }
+        }
     }
     Ok(answer.map(|it| from_on(it, first, end)))
 }

@@ -55,6 +55,11 @@ pub enum Unavailable {
         "these credentials ended while the call was under way, so it may or may not have been carried out; repeat it with others"
     )]
     EndedMeanwhile,
+    #[error(
+        "an unsafe recovery has given new reports of session {0} the numbers that these credentials withhold; have them \
+         issued again with --replace, and a --since just after the reports that were lost"
+    )]
+    Renumbered(wire::SessionId),
     #[error("these credentials do not reach that part of the fleet")]
     OutOfScope,
     #[error("this server knows of no such shard, and so not its region; try again, or ask another")]
@@ -101,6 +106,7 @@ impl From<Unavailable> for Failure {
                 | Unavailable::Expired
                 | Unavailable::TooLongLived
                 | Unavailable::OutOfScope
+                | Unavailable::Renumbered(_)
         );
         Self::new(
             if is_forbidden {

@@ -476,8 +476,14 @@ impl Revoke {
             "{holder} is refused for now, but the servers are on copies of their disks, and forget that if they all \
              restart, and no restore will know of it. Repeat this after `wrenfield restore`, or beside the root key"
         );
-        if let Ok(authority) = authority {
-            authority.note_credentials(&records)?;
+        match authority {
+            Ok(authority) => authority.note_credentials(&records)?,
+            // A folder that is read-only must not fail a revocation.
+            Err(_) => paths.note_revocations(&records).unwrap_or_else(|why| {
+                eprintln!(
+                    "warning: it could not be noted here, so repeat it after any unsafe recovery or restore: {why}"
+                )
+            }),
         }
         if let Identity::Workshop(name) = &holder {
             println!(

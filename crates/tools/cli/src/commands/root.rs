@@ -545,11 +545,18 @@ impl Retire {
         }
         let pinned = ours.len() - pin_keys(&mut group, &ours, &provisional)?.len();
         println!("registered the keys of {}", text::count(pinned, "vehicle"));
-        let series = rekey_fresh(&mut authority, &mut group, retirement.clone())?;
+        let secret = match rekey_fresh(&mut authority, &mut group, retirement.clone()) {
+            // Only a roll can begin another, and that needs this retirement.
+            Err(error) if matches!(error.downcast_ref(), Some(authority::Error::NoSeriesLeft)) => {
+                group.finish(|server| server.publish(&retirement.credentials))?;
+                "but the group secret is NOT new, since this root has begun all its series. Run `wrenfield root roll` now, \
+                 which replaces that"
+                    .into()
+            }
+            series => format!("and the group secret is new (series {})", series?),
+        };
         authority.note_retirement(&retirement)?;
-        println!(
-            "retired {old}: its servers and operators are refused, and the group secret is new (series {series})"
-        );
+        println!("retired {old}: its servers and operators are refused, {secret}");
         println!("vehicles that it certified and that are registered still work");
         println!(
             "copy root.pem and revoked.txt from any folder here to those that are kept elsewhere"
