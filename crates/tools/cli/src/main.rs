@@ -50,7 +50,12 @@ mod vehicle_list;
 mod vehicle_status;
 mod waiting;
 
-use std::{io, path::PathBuf, process::ExitCode};
+use std::{
+    io,
+    path::PathBuf,
+    process::ExitCode,
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
+};
 
 use authority::Paths;
 use clap::Parser;
@@ -96,6 +101,27 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    let code = run();
+    skip_exit_handlers(code);
+    code
+}
+
+/// The TLS library's would destroy its source of randomness, and any thread that is still at work would then abort the
+/// process at its next handshake. The last handler to be registered runs first, once standard output has been flushed.
+#[expect(unsafe_code)]
+fn skip_exit_handlers(code: ExitCode) {
+    static CODE: AtomicU8 = AtomicU8::new(0);
+    extern "C" fn end() {
+        // SAFETY: it only ends the process.
+        unsafe { libc::_exit(CODE.load(Relaxed).into()) }
+    }
+    let number = (0..=u8::MAX).find(|it| ExitCode::from(*it) == code);
+    CODE.store(number.unwrap_or(1), Relaxed);
+    // SAFETY: `end` lasts as long as the process, and does not unwind.
+    unsafe { libc::atexit(end) };
+}
+
+fn run() -> ExitCode {
     // A broken invariant on any thread stops the server.
     daemon::abort_on_panic();
     authority::ask_for_passphrases_with(passphrases::ask);
