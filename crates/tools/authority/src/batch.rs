@@ -1,5 +1,11 @@
 //! Enrolling a whole fleet at once: every vehicle of it, or none.
 
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
 use api::Registration;
 use directory::SiteId;
 use rayon::prelude::*;
@@ -7,10 +13,11 @@ use wire::{PublicKey, SessionId};
 use zeroize::Zeroizing;
 
 use crate::{
-    Enroller, Error, Name, NewKey, Paths,
+    AtomicFile, Enroller, Error, Name, NewKey, Paths,
     enroller::check_public_key,
     files,
-    ledger::{About, Ledger},
+    ledger::{About, Ledger, draft_of},
+    regular_file_at,
 };
 
 /// A vehicle to be enrolled.
@@ -34,6 +41,12 @@ pub struct Enrolled {
     pub registration: Registration,
     /// As JSON.
     pub(crate) credentials: Zeroizing<String>,
+}
+
+/// A file of a batch's credentials, which appears only if that is committed.
+pub struct FleetKeys {
+    draft: AtomicFile,
+    path: PathBuf,
 }
 
 impl Batch {
@@ -161,21 +174,39 @@ impl Batch {
         let text = Zeroizing::new(format!("{}\n", *enrolled.credentials));
         // A file of its own, since earlier firmware refuses credentials that have a field which it does not know.
         let (addresses, file) = (self.addresses.clone(), paths.vehicle_credentials(name));
-        self.commit_with(|| {
-            if let Some(list) = addresses {
-                files::write_bytes(&file.with_file_name(crate::ADDRESSES_FILE), &list.0)?;
-            }
-            files::write_secret(&file, &text)
-        })?;
+        fs::create_dir_all(paths.vehicle_folder(name)).map_err(Error::io("write", &file))?;
+        if let Some(list) = addresses {
+            files::write_bytes(&file.with_file_name(crate::ADDRESSES_FILE), &list.0)?;
+        }
+        // A buffer would keep a copy of a secret.
+        let mut draft = AtomicFile::with(&draft_of(&file), 0o600, 0)?;
+        (draft.write_all(text.as_bytes())).map_err(Error::io("write", &file))?;
+        self.ledger.commit_handing_out(draft, &file)?;
         Ok(enrolled.registration)
     }
 
-    /// Takes the names, and then calls `hand_out` to save their credentials. If either fails, nobody is enrolled.
-    pub fn commit_with<E: From<Error>>(
-        self,
-        hand_out: impl FnOnce() -> Result<(), E>,
-    ) -> Result<(), E> {
-        self.ledger.commit_with(hand_out)
+    /// Takes the names, and has `keys` appear. If either fails, nobody is enrolled. If the process is stopped between the
+    /// two, the next batch finishes this one.
+    pub fn commit_with(self, keys: FleetKeys) -> Result<(), Error> {
+        self.ledger.commit_handing_out(keys.draft, &keys.path)
+    }
+}
+
+impl FleetKeys {
+    /// Call it once the batch has begun.
+    pub fn begin(path: &Path) -> Result<Self, Error> {
+        let path = regular_file_at(path).map_err(Error::io("write", path))?;
+        let draft = draft_of(&path);
+        if draft.exists() {
+            let why = "it is left from another enrolment, and may be the only copy of some keys; choose another --out";
+            return Err(Error::io("write", &draft)(io::Error::other(why)));
+        }
+        let draft = AtomicFile::of(&draft)?;
+        Ok(Self { draft, path })
+    }
+
+    pub fn add(&mut self, enrolled: &Enrolled) -> Result<(), Error> {
+        (self.draft.write_all(enrolled.line().as_bytes())).map_err(Error::io("write", &self.path))
     }
 }
 

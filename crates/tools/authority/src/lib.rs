@@ -41,7 +41,7 @@ mod upgrade;
 pub use api::{BadName, Name};
 pub use atomic_file::{AtomicFile, regular_file_at};
 pub use authority::Authority;
-pub use batch::{Applicant, Batch, Enrolled};
+pub use batch::{Applicant, Batch, Enrolled, FleetKeys};
 pub use bgp::Bgp;
 pub use bootstrap::Bootstrap;
 pub use credentials::read_credential_list;

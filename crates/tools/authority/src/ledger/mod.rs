@@ -6,6 +6,7 @@
 //! one shard they would fence each other's keys for ever, so the ledger gives the second its next choice of id. Commands
 //! take a name or a session id, so it also refuses to let one vehicle's name be another's id.
 
+mod handout;
 mod lines;
 
 use std::{
@@ -19,8 +20,9 @@ use std::{
 use api::Registration;
 use wire::{Prefix, PublicKey, SessionId};
 
+pub(crate) use self::handout::draft_of;
 use self::lines::{End, PROVISIONAL, UNCOMMITTED};
-use crate::{Error, Name};
+use crate::{AtomicFile, Error, Name};
 
 /// Holds the file's lock, so that two enrolments at once cannot both take a name.
 pub(crate) struct Ledger {
@@ -101,7 +103,7 @@ pub(crate) enum About<'a> {
 }
 
 impl Ledger {
-    /// Reads nothing yet.
+    /// Reads nothing yet, unless it must end an enrolment that was stopped.
     pub(crate) fn lock(path: &Path) -> Result<Self, Error> {
         let opened = OpenOptions::new()
             .read(true)
@@ -110,7 +112,8 @@ impl Ledger {
             .truncate(false)
             .open(path)
             .and_then(|file| file.lock().map(|()| file));
-        Ok(Self::unread(path, opened.map_err(Error::io("open", path))?))
+        let ledger = Self::unread(path, opened.map_err(Error::io("open", path))?);
+        handout::recover(path).map(|()| ledger)
     }
 
     /// For a look-up, which cannot write to the file.
@@ -252,15 +255,23 @@ impl Ledger {
         self.index(name.to_string(), session);
     }
 
-    pub(crate) fn commit(self) -> Result<(), Error> {
+    pub(crate) fn commit(mut self) -> Result<(), Error> {
         self.commit_with(|| Ok(()))
     }
 
+    /// Writes the new entries, and has their credentials appear as the file `to`, or else does neither. `draft` must be
+    /// of [`draft_of`] that file.
+    pub(crate) fn commit_handing_out(mut self, draft: AtomicFile, to: &Path) -> Result<(), Error> {
+        let path = self.path.clone();
+        let outcome = handout::begin(&path, &self.unwritten, to)
+            .and_then(|()| draft.commit())
+            .and_then(|()| self.commit_with(|| handout::finish(&path, to)));
+        // If this fails too, the next to lock the ledger does it.
+        outcome.inspect_err(|_| _ = handout::recover(&path))
+    }
+
     /// Writes the new entries, and then calls `hand_out`. If either fails, the ledger is as it was.
-    pub(crate) fn commit_with<E: From<Error>>(
-        mut self,
-        hand_out: impl FnOnce() -> Result<(), E>,
-    ) -> Result<(), E> {
+    fn commit_with(&mut self, hand_out: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         if self.end.is_none() {
             self.read(About::Session(SessionId(0)))?;
         }
@@ -272,7 +283,7 @@ impl Ledger {
             let written = (self.file.write_all_at(&[first], length))
                 .and_then(|()| self.file.write_all_at(rest, length + 1))
                 .and_then(|()| self.file.sync_data());
-            written.map_err(|cause| E::from(Error::io("write", &self.path)(cause)))
+            written.map_err(Error::io("write", &self.path))
         };
         let outcome = write(UNCOMMITTED, rest)
             .and_then(|()| write(first, &[]))
@@ -398,6 +409,32 @@ mod tests {
         assert!(ledger.commit_with(|| Err(Error::NoSeriesLeft)).is_err());
 
         assert_eq!(std::fs::read(file.path()).unwrap(), before);
+    }
+
+    /// Bug 4035.
+    #[test]
+    fn an_enrolment_that_is_stopped_at_any_step_gives_every_key_or_none() {
+        for steps in 1..=4 {
+            let folder = tempfile::tempdir().unwrap();
+            let [path, out] = ["vehicles.csv", "keys"].map(|it| folder.path().join(it));
+            let mut ledger = Ledger::open(&path, About::All).unwrap();
+            ledger.record(&name("van"), SessionId(1), KEY).unwrap();
+            for step in 0..steps {
+                match step {
+                    0 => handout::begin(&path, &ledger.unwritten, &out).unwrap(),
+                    1 => std::fs::write(draft_of(&out), "key").unwrap(),
+                    2 => ledger.commit_with(|| Ok(())).unwrap(),
+                    _ => std::fs::rename(draft_of(&out), &out).unwrap(),
+                }
+            }
+            drop(ledger);
+
+            enter(&path, "bus", 2);
+            let is_enrolled = read_ledger(&path).unwrap().len() == 2;
+            assert_eq!([is_enrolled, out.exists()], [steps > 2; 2]);
+            let files = std::fs::read_dir(folder.path()).unwrap().count();
+            assert_eq!(files, 1 + usize::from(is_enrolled));
+        }
     }
 
     #[test]

@@ -3,15 +3,12 @@
 use std::{
     cell::Cell,
     collections::BTreeSet,
-    io::Write,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::Registration;
-use authority::{
-    Applicant, AtomicFile, Authority, Batch, Delegate, Name, NewKey, Paths, PlanError,
-};
+use authority::{Applicant, Authority, Batch, Delegate, FleetKeys, Name, NewKey, Paths, PlanError};
 use directory::{GroupVersion, Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -581,13 +578,14 @@ fn enroll_fleet(
 ) -> anyhow::Result<Vec<Registration>> {
     ensure!(
         !out.exists(),
-        "{} exists, and may be the only copy of some keys; choose another --out",
+        "{} exists, and may be the only copy of some keys; choose another --out. If it is from a run of this command that \
+         was stopped, its vehicles are enrolled, so keep it and run `wrenfield register` instead",
         out.display()
     );
     let mut applicants = read_csv(enroll, homes, csv)?;
     let skipped = (enroll.skip_existing).then(|| records.keep_the_new(&mut applicants));
     let skipped = skipped.transpose()?;
-    let mut draft = AtomicFile::of(out)?;
+    let mut keys = FleetKeys::begin(out)?;
 
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} vehicles, {eta} left")?;
@@ -595,15 +593,13 @@ fn enroll_fleet(
     let mut registrations = Vec::new();
     for some in applicants.chunks(VEHICLES_AT_A_TIME) {
         for enrolled in batch.add(some)? {
-            draft.write_all(enrolled.line().as_bytes())?;
+            keys.add(&enrolled)?;
             registrations.push(enrolled.registration);
         }
         progress.inc(some.len() as u64);
     }
     check(&registrations)?;
-    // A full disk must not leave names taken with no credentials, nor a crash credentials with no names.
-    draft.sync()?;
-    batch.commit_with(|| anyhow::Ok(draft.commit()?))?;
+    batch.commit_with(keys)?;
     progress.finish_and_clear();
     println!(
         "enrolled {}; their credentials are in {}",
