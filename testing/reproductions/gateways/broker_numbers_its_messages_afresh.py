@@ -53,9 +53,18 @@ bridge, published = start(), AT_A_TIME * RESTARTS
 until(lambda: group.await_count("van", 1) >= published, 120)
 
 numbered = [f"m{it}" for it in range(30)]
-for text in numbered[:25]:
-    broker.publish("fleet/bus/reports", text)
-wait_for("the bus's first messages", lambda: group.await_count("bus", 1) >= 25)
+with group.paused():
+    for text in numbered[:25]:
+        broker.publish("fleet/bus/reports", text)
+    # NATS sends them again meanwhile, by the same connection.
+    time.sleep(5)
+wait_for(
+    "the bus's first messages", lambda: set(group.run("query", "bus").stdout.split()) >= {*numbered[:25]}
+)
+wait_for(
+    "their acknowledgement",
+    lambda: journal.read_text().rfind("Acknowl") > journal.read_text().rfind("Sending"),
+)
 noted = journal.read_text().count("Sending")
 with group.paused():
     for text in numbered[25:]:
@@ -63,8 +72,9 @@ with group.paused():
     await_notes("Sending", noted + 1)
     bridge.kill()
     bridge.wait()
+group.await_health()
 bridge = start()
-until(lambda: set(group.must("query", "bus").split()) == set(numbered), 120)
+until(lambda: set(group.run("query", "bus").stdout.split()) == set(numbered), 120)
 stop(bridge)
 
 saved = Counter(group.must("query", "van").split() + group.must("query", "bus").split())

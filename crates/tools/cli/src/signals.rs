@@ -4,7 +4,11 @@ use std::{
     fs,
     io::{self, IsTerminal},
     path::PathBuf,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
@@ -35,6 +39,22 @@ pub fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, stop.clone())?;
     }
     Ok(stop)
+}
+
+/// Gives `None` if `job` is still running so long after `stop` was set. The caller must then exit.
+pub fn run_until_stopped<T: Send + 'static>(
+    stop: &AtomicBool,
+    grace: Duration,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, ended) = mpsc::channel();
+    thread::spawn(move || sender.send(job()));
+    while !stop.load(Relaxed) {
+        if let Ok(outcome) = ended.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+            return Some(outcome);
+        }
+    }
+    ended.recv_timeout(grace).ok()
 }
 
 /// SIGINT or SIGTERM still ends the process, but only after `file` is deleted.

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    path::PathBuf,
     sync::{
         Arc, Mutex, PoisonError, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -15,7 +16,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
 use api::{
     commands::{Base64, CommandId, Handled, MAX_VEHICLES_IN_A_CALL, Refused},
     gateway::Payload,
@@ -28,9 +28,10 @@ use wire::{Envelope, SessionId};
 
 use super::{
     Message, Published, Rejects, TrustedRoot,
-    deliveries::{Deliveries, News},
+    deliveries::Deliveries,
     journal::Kept,
     mqtt::{self, Topic},
+    news::News,
     published::{Entry, Turn},
     saver::session_of,
 };
@@ -48,6 +49,8 @@ pub struct Relay {
     pub results: Topic,
     pub published: Published,
     pub rejects: Rejects,
+    /// For a long backlog of results.
+    pub folder: PathBuf,
 }
 
 /// What a vehicle's topic retains.
@@ -74,17 +77,16 @@ struct Work {
 impl Relay {
     /// Its threads run until the process ends. One that fails sets `stop`, once its error is in the channel.
     pub fn start(self, options: MqttOptions, stop: &Arc<AtomicBool>) -> Receiver<anyhow::Error> {
-        let ((failures, failed), (sender, news)) = (mpsc::channel(), Deliveries::new());
+        let ((failures, failed), (teller, news)) =
+            (mpsc::channel(), Deliveries::new(self.folder.clone()));
         let (mut group, filter) = (self.group.clone(), self.results.filter.clone());
         let changed = Arc::new(Mutex::new(BTreeSet::new()));
         let to_note = Arc::clone(&changed);
         spawn(stop, &failures, move |stop| {
             // A flood at QoS 0 must not keep the listener waiting, since publishing needs it.
             let tell = |news| match news {
-                News::Message(ref it) if it.qos == QoS::AtMostOnce => {
-                    sender.try_send(news).or(Ok(()))
-                }
-                _ => sender.send(news).ok().context("the bridge has stopped"),
+                News::Message(it) if it.qos == QoS::AtMostOnce && teller.is_full() => Ok(()),
+                _ => teller.tell(news),
             };
             mqtt::listen(options, &filter, None, tell, stop)
         });
@@ -119,6 +121,7 @@ impl Relay {
         while !stop.load(Relaxed) {
             let can_go_on = !work.due.is_empty() && work.client.strong_count() > 0;
             let wait = LOOK_FOR_CHANGES_EVERY * u32::from(!can_go_on);
+            work.news.check()?;
             match work.news.next(wait).ok() {
                 // The broker may have lost what it was given, or have gone back to an earlier save.
                 Some(News::Connected(_, client)) => {

@@ -4,49 +4,97 @@
 //! what it reads, or each would wait for the other for ever.
 
 use std::{
-    collections::VecDeque,
+    path::PathBuf,
     sync::{
-        Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        mpsc::{self, Receiver, RecvTimeoutError, Sender},
     },
     thread,
     time::Duration,
 };
 
+use anyhow::Context;
 use rumqttc::{Client, ClientError, Publish};
 
-use super::{Saver, journal::Record};
+use super::{Saver, backlog::Backlog, journal::Record, news::News};
 use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
-/// More than MQTT lets a broker leave unacknowledged. But Mosquitto 2.0.11 sends a whole window more for each
-/// acknowledgement. Its backlog then passes through to `taken`, which only the broker's own store bounds.
-const MAX_WAITING: usize = 1 << 17;
+/// More than the guide's window of the longest reports. The listener reads no more while so much waits in the channel.
+const MAX_WAITING_BYTES: usize = 16 << 20;
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(1);
 
-pub(super) enum News {
-    /// Its client lasts as long as it does.
-    Connected(Record, Weak<Client>),
-    /// By the last of those connections.
-    Message(Publish),
-    /// The broker has answered [`Deliveries::await_broker`].
-    CaughtUp,
+/// The listener's end of the channel.
+pub(super) struct Teller {
+    channel: Sender<News>,
+    waiting_bytes: Arc<AtomicUsize>,
+}
+
+impl Teller {
+    pub fn is_full(&self) -> bool {
+        self.waiting_bytes.load(Relaxed) > MAX_WAITING_BYTES
+    }
+
+    pub fn tell(&self, news: News) -> anyhow::Result<()> {
+        while self.is_full() && Arc::strong_count(&self.waiting_bytes) > 1 {
+            thread::sleep(LOOK_FOR_ROOM_EVERY);
+        }
+        self.waiting_bytes.fetch_add(news.size(), Relaxed);
+        (self.channel.send(news).ok()).context("the bridge has stopped")
+    }
 }
 
 pub(super) struct Deliveries {
     channel: Receiver<News>,
+    waiting_bytes: Arc<AtomicUsize>,
     /// Taken from the channel early, and so ahead of it.
-    taken: VecDeque<News>,
+    taken: Backlog,
+    /// Of that backlog's disk. Nothing more is given out, or kept.
+    failure: Option<anyhow::Error>,
 }
 
 impl Deliveries {
-    pub fn new() -> (SyncSender<News>, Self) {
-        let ((sender, channel), taken) = (mpsc::sync_channel(MAX_WAITING), VecDeque::new());
-        (sender, Self { channel, taken })
+    /// A long backlog is kept in `folder`.
+    pub fn new(folder: PathBuf) -> (Teller, Self) {
+        let ((sender, channel), waiting_bytes) = (mpsc::channel(), Arc::default());
+        let teller = Teller {
+            channel: sender,
+            waiting_bytes: Arc::clone(&waiting_bytes),
+        };
+        let deliveries = Self {
+            channel,
+            waiting_bytes,
+            taken: Backlog::new(folder),
+            failure: None,
+        };
+        (teller, deliveries)
+    }
+
+    /// After an error, the bridge must exit. The broker still has what it has not acknowledged.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        self.failure.take().map_or(Ok(()), Err)
     }
 
     pub fn next(&mut self, wait: Duration) -> Result<News, RecvTimeoutError> {
-        (self.taken.pop_front()).map_or_else(|| self.channel.recv_timeout(wait), Ok)
+        if self.failure.is_none() {
+            match self.taken.pop() {
+                Ok(news) => return news.map_or_else(|| self.receive(wait), Ok),
+                Err(error) => self.failure = Some(error),
+            }
+        }
+        Err(RecvTimeoutError::Timeout)
+    }
+
+    fn receive(&self, wait: Duration) -> Result<News, RecvTimeoutError> {
+        let news = self.channel.recv_timeout(wait)?;
+        self.waiting_bytes.fetch_sub(news.size(), Relaxed);
+        Ok(news)
+    }
+
+    fn keep(&mut self, news: News) {
+        if self.failure.is_none() {
+            self.failure = self.taken.push(news).err();
+        }
     }
 
     /// `first`, and the messages that wait behind it on the same connection.
@@ -59,7 +107,7 @@ impl Deliveries {
                     batch.push(it);
                 }
                 Ok(other) => {
-                    self.taken.push_front(other);
+                    self.taken.put_back(other);
                     break;
                 }
                 Err(_) => break,
@@ -75,7 +123,9 @@ impl Deliveries {
         request: impl Fn(&Client) -> Result<(), Box<ClientError>>,
     ) {
         while client.upgrade().is_some_and(|it| request(&it).is_err()) {
-            self.taken.extend(self.channel.try_iter());
+            while let Ok(news) = self.receive(Duration::ZERO) {
+                self.keep(news);
+            }
             thread::sleep(LOOK_FOR_ROOM_EVERY);
         }
     }
@@ -87,14 +137,19 @@ impl Deliveries {
         }
     }
 
+    pub fn disconnect(&mut self, client: &Weak<Client>) {
+        self.send(client, |it| Ok(it.try_disconnect()?));
+    }
+
     /// Until the broker has read all that was sent to it, or the connection has gone. Nothing answers an acknowledgement,
     /// so this ends a subscription that was never made, which a broker must answer (MQTT 3.1.1, section 3.10.4).
     pub fn await_broker(&mut self, client: &Weak<Client>, stop: &AtomicBool) {
         self.send(client, |it| Ok(it.try_unsubscribe("wrenfield/none")?));
         while client.strong_count() > 0 && !stop.load(Relaxed) {
-            match self.channel.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+            match self.receive(LOOK_FOR_SIGNALS_EVERY) {
                 Ok(News::CaughtUp) => return,
-                news => self.taken.extend(news),
+                Ok(news) => self.keep(news),
+                Err(_) => {}
             }
         }
     }
@@ -106,16 +161,16 @@ impl Deliveries {
             News::Connected(Record::Connected { has_session, .. }, _) => Some(*has_session),
             _ => None,
         };
-        let mut answer = self.taken.iter().find_map(has_session);
+        let mut answer = self.taken.in_memory().find_map(has_session);
         while answer.is_none() {
-            let news = match self.channel.recv_timeout(wait) {
+            let news = match self.receive(wait) {
                 Ok(news) => news,
                 Err(RecvTimeoutError::Timeout) => return None,
                 // They are left to the next bridge.
                 Err(RecvTimeoutError::Disconnected) => return Some(true),
             };
             answer = has_session(&news);
-            self.taken.push_back(news);
+            self.keep(news);
         }
         answer
     }

@@ -18,14 +18,14 @@ use wire::{Position, SessionId};
 
 use super::{
     connections::Connections,
-    redeliveries::{Delivery, Redeliveries, Verdict},
+    redeliveries::{Delivery, Echo, Redeliveries, Verdict},
 };
 use crate::cursor_file::lock_beside;
 
 /// It is written afresh once it has grown by this much, which is about the most that its state takes.
 const MAX_GROWTH_BYTES: usize = 16 << 20;
 
-/// A message's place in its batch.
+/// A message's place among those that are not settled.
 pub type Nth = usize;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,17 +63,23 @@ pub enum Record {
     /// The sessions whose parts are no longer on their way, and the messages that are settled.
     Answered(Vec<SessionId>, Vec<Nth>),
     Acknowledging,
+    /// As `Took`, while earlier messages are unsettled. Release 0.4.0 would forget those at a `Took`, and reads no further than this.
+    TookMore(Vec<Delivery>, Vec<Kept>),
 }
 
 impl State {
+    pub fn next_nth(&self) -> Nth {
+        self.unsettled.last_key_value().map_or(0, |it| it.0 + 1)
+    }
+
     fn apply(&mut self, record: Record) {
         match record {
             Record::Connected {
                 connection,
                 has_session,
             } => self.redeliveries.on_connected(connection, has_session),
-            Record::Took(_, messages) => {
-                self.unsettled = messages.into_iter().enumerate().collect()
+            Record::Took(_, messages) | Record::TookMore(_, messages) => {
+                self.unsettled.extend((self.next_nth()..).zip(messages))
             }
             Record::Sending(parts) => self
                 .sent
@@ -93,7 +99,7 @@ impl State {
         let mut lines = text.split(|it| *it == b'\n');
         let mut state: Self = serde_json::from_slice(lines.next().unwrap_or_default())?;
         for record in lines.map_while(|it| serde_json::from_slice(it).ok()) {
-            if let Record::Took(deliveries, _) = &record {
+            if let Record::Took(deliveries, _) | Record::TookMore(deliveries, _) = &record {
                 deliveries
                     .iter()
                     .for_each(|it| _ = state.redeliveries.judge(*it));
@@ -148,7 +154,11 @@ impl Journal {
         self.state.redeliveries.recognise(delivery);
     }
 
-    /// The next record must be the [`Record::Took`] that has it.
+    pub fn echo(&self, delivery: Delivery) -> Option<Echo> {
+        self.state.redeliveries.echo(delivery)
+    }
+
+    /// The next record must be the [`Record::Took`] or [`Record::TookMore`] that has it.
     pub fn judge(&mut self, delivery: Delivery) -> Verdict {
         self.state.redeliveries.judge(delivery)
     }

@@ -1,12 +1,15 @@
 //! A gateway that takes its messages from elsewhere, and has each saved as a report.
 
+mod backlog;
 pub mod commands;
 mod connections;
 mod deliveries;
+pub mod intake;
 mod journal;
 mod last_saved;
 mod made_at;
 pub mod mqtt;
+mod news;
 mod published;
 mod recent;
 mod redeliveries;

@@ -5,7 +5,10 @@
 //! And some brokers, such as RabbitMQ, number their redeliveries afresh. So each connection must first show that it goes on
 //! where the last one left off. See journal/the-bridge-keeps-a-journal.md.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +34,16 @@ pub enum Verdict {
     Repeat,
     /// It is to be saved and flagged, for this reason.
     Doubtful(&'static str),
+}
+
+/// A message that looks like one which the same connection has brought. NATS sends one again if it waits long for its acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Echo {
+    /// The one acknowledgement will serve for both.
+    OfOneInHand,
+    /// That one has been acknowledged. To acknowledge it again could be to acknowledge the next to have its id, which is
+    /// not saved. So the connection must end, and the next shows whether this was another message.
+    Perhaps,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -91,7 +104,7 @@ pub struct Redeliveries {
     step: Step,
     /// Those that the next acknowledgements are for.
     #[serde(skip)]
-    judged: Vec<u16>,
+    judged: BTreeSet<u16>,
 }
 
 impl Redeliveries {
@@ -112,6 +125,16 @@ impl Redeliveries {
 
     pub fn connection(&self) -> u64 {
         self.connection
+    }
+
+    /// An echo is neither judged nor acknowledged.
+    pub fn echo(&self, Delivery { id, hash, is_dup }: Delivery) -> Option<Echo> {
+        (self.earlier(id))
+            .filter(|it| is_dup && it.hash == hash && it.connection == self.connection)?;
+        Some(match self.judged.contains(&id) {
+            true => Echo::OfOneInHand,
+            false => Echo::Perhaps,
+        })
     }
 
     /// Says whether it is a repeat. By itself it is for a message that will be neither passed on nor acknowledged.
@@ -168,7 +191,7 @@ impl Redeliveries {
         if id == 0 {
             return Verdict::New;
         }
-        self.judged.push(id);
+        self.judged.insert(id);
         if self.recognise(delivery) {
             return Verdict::Repeat;
         }
@@ -441,6 +464,29 @@ mod tests {
         let mut seen = after((1..=u16::MAX).chain(1..=3));
         reconnect(&mut seen);
         assert_eq!(deliver(&mut seen, 1..=4, true), "DDDD");
+    }
+
+    /// Bug 4340.
+    #[test]
+    fn a_message_that_one_connection_brings_twice_is_not_acknowledged_twice() {
+        let mut seen = after(1..=3);
+        deliver(&mut seen, [4], false);
+        let echoes = |seen: &Redeliveries, is_dup| {
+            [3, 4, 5].map(|id| {
+                seen.echo(Delivery {
+                    id,
+                    hash: 7,
+                    is_dup,
+                })
+            })
+        };
+        assert_eq!(
+            echoes(&seen, true),
+            [Some(Echo::Perhaps), Some(Echo::OfOneInHand), None]
+        );
+        assert_eq!(echoes(&seen, false), [None; 3]);
+        reconnect(&mut seen);
+        assert_eq!(echoes(&seen, true), [None; 3]);
     }
 
     /// Bug 3770.

@@ -1,7 +1,7 @@
 //! Saves messages as reports, each once and each vehicle's in order, through any outage of the group or crash of the bridge.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     io::{self, Write},
     thread,
     time::{Duration, Instant},
@@ -18,6 +18,7 @@ use wire::{MAX_REPORT_BYTES, Position, SessionId};
 use super::{
     Journal, LastSaved, Message, Rejects,
     journal::{Kept, Nth, Record, Sent},
+    redeliveries::Delivery,
 };
 use crate::{
     group::{Group, is_given_up},
@@ -27,11 +28,13 @@ use crate::{
 
 /// Each look-up asks every site, so a few dozen at once hide that.
 const LOOK_UPS_AT_A_TIME: usize = 32;
+/// A quota may be raised at any time, however long the group says to wait.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(1);
 const TELL_OF_A_STALL_EVERY: Duration = Duration::from_secs(10);
 /// No bridge uses a number before its time. So one that is further ahead than this is from a clock that was fast.
 const MAX_SKEW_S: u64 = 5;
 
-type Unsaved<'a> = BTreeMap<SessionId, VecDeque<(Nth, &'a Message)>>;
+type Unsaved = BTreeMap<SessionId, VecDeque<(Nth, Message)>>;
 
 pub struct Saver {
     group: Group,
@@ -47,8 +50,13 @@ pub struct Saver {
     pub doubts: Rejects,
     /// The sessions whose parts may have been saved by a try that was not answered.
     unanswered: HashSet<SessionId>,
-    /// It is repeating an earlier bridge's parts, under that one's numbers.
-    is_resuming: bool,
+    /// Those for which it is repeating an earlier bridge's part, under that one's number.
+    resumed: HashSet<SessionId>,
+    unsaved: Unsaved,
+    /// For the sessions that have been told to wait. The others go on meanwhile.
+    retry_at: HashMap<SessionId, Instant>,
+    /// When it last had nothing unsaved, or said what it waits for.
+    said_at: Instant,
     /// Only vehicles that the group knows, so the fleet bounds these.
     sessions: HashMap<Name, SessionId>,
     /// Of the sessions that this bridge alone has claimed under its number for them.
@@ -75,46 +83,72 @@ impl Saver {
             rejects,
             doubts,
             unanswered: HashSet::new(),
-            is_resuming: false,
+            resumed: HashSet::new(),
+            unsaved: Unsaved::new(),
+            retry_at: HashMap::new(),
+            said_at: Instant::now(),
             sessions: HashMap::new(),
             positions: HashMap::new(),
         }
     }
 
-    /// Settles what the journal has from an earlier bridge. Its parts go first, since a claim would fence them.
-    pub fn finish_earlier_batch(&mut self, read: impl Fn(&Kept) -> Message) -> anyhow::Result<()> {
-        let (messages, mut unsaved) = (self.unsettled(&read), Unsaved::new());
+    /// Takes up what the journal has from an earlier bridge. A session's part goes first, since a claim would fence it.
+    pub fn resume(&mut self, read: impl Fn(&Kept) -> Message) -> anyhow::Result<()> {
+        let mut messages = self.unsettled_from(0, read);
         for (&session, sent) in &self.journal.state().sent {
             self.positions.insert(session, sent.from);
             self.contested.insert(session, sent.writer);
             self.unanswered.insert(session);
-            unsaved.insert(
-                session,
-                sent.messages
-                    .iter()
-                    .map(|it| (*it, &messages[it]))
-                    .collect(),
-            );
+            self.resumed.insert(session);
+            let part = sent
+                .messages
+                .iter()
+                .filter_map(|it| messages.remove_entry(it));
+            self.unsaved.insert(session, part.collect());
         }
-        self.is_resuming = true;
-        self.save_all(unsaved)?;
-        self.is_resuming = false;
-        self.positions.clear();
-        self.contested.clear();
-        self.save(read)
+        self.queue(messages)
     }
 
-    fn unsettled(&self, read: impl Fn(&Kept) -> Message) -> BTreeMap<Nth, Message> {
-        let kept = self.journal.state().unsettled.iter();
+    /// Notes a batch, and those of its messages that are no repeats, for [`Self::go_on`] to save.
+    pub fn take(
+        &mut self,
+        batch: Vec<Delivery>,
+        new: Vec<Kept>,
+        read: impl Fn(&Kept) -> Message,
+    ) -> anyhow::Result<()> {
+        self.doubts.sync()?;
+        let first = self.journal.state().next_nth();
+        if first == 0 {
+            self.said_at = Instant::now();
+            self.journal.note(Record::Took(batch, new))?;
+        } else {
+            self.journal.note(Record::TookMore(batch, new))?;
+        }
+        self.queue(self.unsettled_from(first, read))
+    }
+
+    /// How many of the journal's messages are neither saved, nor on disk among the rejects.
+    pub fn waiting(&self) -> usize {
+        self.journal.state().unsettled.len()
+    }
+
+    pub fn next_try_in(&self) -> Option<Duration> {
+        let first = self.retry_at.values().min()?;
+        Some(first.saturating_duration_since(Instant::now()))
+    }
+
+    fn unsettled_from(
+        &self,
+        first: Nth,
+        read: impl Fn(&Kept) -> Message,
+    ) -> BTreeMap<Nth, Message> {
+        let kept = self.journal.state().unsettled.range(first..);
         kept.map(|(&nth, it)| (nth, read(it))).collect()
     }
 
-    /// Once this returns, each message of the journal is saved, or is on disk among the rejects.
-    pub fn save(&mut self, read: impl Fn(&Kept) -> Message) -> anyhow::Result<()> {
-        let messages = self.unsettled(read);
-        let unknown = self.look_up(messages.values())?;
-        let (mut unsaved, mut rejected) = (Unsaved::new(), Vec::new());
-        for (&nth, message) in &messages {
+    fn queue(&mut self, messages: BTreeMap<Nth, Message>) -> anyhow::Result<()> {
+        let (unknown, mut rejected) = (self.look_up(messages.values())?, Vec::new());
+        for (nth, message) in messages {
             let known = |name| self.sessions.get(name).ok_or_else(|| &unknown[name]);
             let why = match message.vehicle.as_ref().and_then(known) {
                 Err(why) => why,
@@ -122,18 +156,17 @@ impl Saver {
                     "a report is 1 to 1,024 bytes"
                 }
                 Ok(&session) => {
-                    unsaved
+                    self.unsaved
                         .entry(session)
                         .or_default()
                         .push_back((nth, message));
                     continue;
                 }
             };
-            self.rejects.add(message, why);
+            self.rejects.add(&message, why);
             rejected.push(nth);
         }
-        self.settle(Vec::new(), rejected)?;
-        self.save_all(unsaved)
+        self.settle(Vec::new(), rejected)
     }
 
     fn settle(&mut self, answered: Vec<SessionId>, settled: Vec<Nth>) -> anyhow::Result<()> {
@@ -160,34 +193,44 @@ impl Saver {
         }
     }
 
-    fn save_all(&mut self, mut unsaved: Unsaved<'_>) -> anyhow::Result<()> {
-        let mut said_at = Instant::now();
-        while let Some(first) = unsaved.keys().next() {
-            if said_at.elapsed() > TELL_OF_A_STALL_EVERY {
-                let vehicles = count(unsaved.len(), "vehicle");
-                let news = format!(
-                    "still trying: all messages wait for those of {vehicles}; see `wrenfield vehicle {first}`, and `wrenfield status`"
-                );
-                writeln!(io::stderr(), "{news}").ok();
-                said_at = Instant::now();
-            }
+    /// Saves the messages of every session until it has none left, or is told to wait.
+    pub fn go_on(&mut self) -> anyhow::Result<()> {
+        let (mut unsaved, now) = (std::mem::take(&mut self.unsaved), Instant::now());
+        self.retry_at.retain(|_, at| *at > now);
+        while let Some(first) = unsaved.keys().find(|it| !self.retry_at.contains_key(it)) {
             self.allow_for_a_clock_that_was_fast();
-            let writers = BTreeSet::from_iter(unsaved.keys().map(|it| self.writer_of(it)));
-            let mut waits = Vec::new();
-            for writer in writers {
-                waits.extend(self.try_once(writer, &mut unsaved)?);
-            }
+            self.try_once(self.writer_of(first), &mut unsaved)?;
             unsaved.retain(|_, messages| !messages.is_empty());
-            thread::sleep(waits.into_iter().min().unwrap_or_default());
         }
+        if let Some(first) = unsaved.keys().next()
+            && self.said_at.elapsed() > TELL_OF_A_STALL_EVERY
+        {
+            let news = format!(
+                "still trying: the messages of {} wait, and in time hold up all others; see `wrenfield vehicle {first}`, and `wrenfield status`",
+                count(unsaved.len(), "vehicle")
+            );
+            writeln!(io::stderr(), "{news}").ok();
+            self.said_at = Instant::now();
+        }
+        self.unsaved = unsaved;
         Ok(())
+    }
+
+    /// A part that may be on its way stays as it is, whatever has come since.
+    fn next_part<'m>(
+        &self,
+        session: &SessionId,
+        messages: &'m VecDeque<(Nth, Message)>,
+    ) -> impl Iterator<Item = &'m (Nth, Message)> + Clone + use<'m> {
+        let sent = self.journal.state().sent.get(session);
+        (messages.iter()).take(sent.map_or(MAX_REPORTS_IN_A_PART, |it| it.messages.len()))
     }
 
     /// Notes the parts, and sends them. Gives their outcomes.
     fn send(
         &mut self,
         writer: u32,
-        unsaved: &[(&SessionId, &mut VecDeque<(Nth, &Message)>)],
+        unsaved: &[(&SessionId, &mut VecDeque<(Nth, Message)>)],
     ) -> anyhow::Result<Vec<(Part, Outcome)>> {
         let (mut parts, mut sending) = (Vec::new(), Vec::new());
         for &(&session, ref messages) in unsaved {
@@ -195,7 +238,7 @@ impl Saver {
                 parts.push(Part::claim(session));
                 continue;
             };
-            let next = messages.iter().take(MAX_REPORTS_IN_A_PART);
+            let next = self.next_part(&session, messages);
             let mut made_ms = Vec::from_iter(next.clone().map(|it| it.1.made));
             if made_ms.iter().all(Option::is_none) {
                 made_ms.clear();
@@ -263,15 +306,18 @@ impl Saver {
     }
 
     /// A part that was not saved is the same at the next try, so it is saved once even if this try got through.
-    /// Returns how long to wait before that.
-    fn try_once(
-        &mut self,
-        writer: u32,
-        unsaved: &mut Unsaved<'_>,
-    ) -> anyhow::Result<Option<Duration>> {
-        let mut unsaved = Vec::from_iter(unsaved);
-        unsaved.retain(|(session, _)| self.writer_of(session) == writer);
-        let (mut waits, mut answered, mut settled) = (Vec::new(), Vec::new(), Vec::new());
+    fn try_once(&mut self, writer: u32, unsaved: &mut Unsaved) -> anyhow::Result<()> {
+        let (mut unsaved, mut reports, mut bytes) = (Vec::from_iter(unsaved), 0, 0);
+        unsaved.retain(|(session, messages)| {
+            if self.writer_of(session) != writer || self.retry_at.contains_key(session) {
+                return false;
+            }
+            for (_, message) in self.next_part(session, messages) {
+                (reports, bytes) = (reports + 1, bytes + message.payload.len());
+            }
+            reports <= Self::MAX_MESSAGES && bytes <= Self::MAX_BYTES + MAX_REPORT_BYTES
+        });
+        let (mut answered, mut settled) = (Vec::new(), Vec::new());
         let mut taken_over = None;
         for ((part, outcome), (_, messages)) in
             self.send(writer, &unsaved)?.into_iter().zip(unsaved)
@@ -287,7 +333,7 @@ impl Saver {
             }
             let mut reject = |why| {
                 for (nth, message) in messages.drain(..) {
-                    self.rejects.add(message, why);
+                    self.rejects.add(&message, why);
                     settled.push(nth);
                 }
             };
@@ -298,7 +344,7 @@ impl Saver {
                     self.last_saved.note(session, at.into());
                 }
                 // They go again under this bridge's own number.
-                Outcome::Fenced { .. } if self.is_resuming => messages.clear(),
+                Outcome::Fenced { .. } if self.resumed.contains(&session) => {}
                 Outcome::Gap(at) if part.reports.is_empty() => {
                     let start = self.last_saved.start_of(session, at.into());
                     self.positions.insert(session, start);
@@ -329,9 +375,14 @@ impl Saver {
                 Outcome::NotGiven => reject("the vehicle has not been given to this gateway"),
                 Outcome::Revoked => reject("the vehicle is revoked"),
                 Outcome::OverQuota { retry_after_ms } | Outcome::TryAgain { retry_after_ms } => {
-                    waits.push(Duration::from_millis(retry_after_ms.into()));
+                    let wait = Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER);
+                    self.retry_at.insert(session, Instant::now() + wait);
                     continue;
                 }
+            }
+            if self.resumed.remove(&session) {
+                self.positions.remove(&session);
+                self.contested.remove(&session);
             }
             answered.push(session);
         }
@@ -343,7 +394,7 @@ impl Saver {
                 times::date(api::WallTime(u64::from(writer) * 1000))
             );
         }
-        Ok(waits.into_iter().min())
+        Ok(())
     }
 
     /// Says of each name that has no session why it has none.

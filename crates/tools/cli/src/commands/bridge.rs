@@ -1,6 +1,6 @@
 //! `bridge`: saves another system's messages as reports, for trackers that cannot speak our protocol.
 
-use std::{fs, net::ToSocketAddrs, path::PathBuf};
+use std::{fs, net::ToSocketAddrs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use api::{Credentials, Identity};
@@ -11,13 +11,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     bridge::{
-        Journal, LastSaved, MadeAt, Published, Rejects, Saver, TrustedRoot,
-        commands::Relay,
-        mqtt::{self, Topic},
+        Journal, LastSaved, MadeAt, Published, Rejects, Saver, TrustedRoot, commands::Relay,
+        intake, mqtt::Topic,
     },
     group::Target,
-    signals::stop_on_signals,
+    signals::{run_until_stopped, stop_on_signals},
 };
+
+/// After SIGTERM. To end the bridge at any point is safe, as a crash is, but may repeat messages where a clean stop would not.
+const STOP_WITHIN: Duration = Duration::from_secs(20);
 
 /// Save another system's messages as reports. This needs a gateway's credentials
 #[derive(clap::Args)]
@@ -129,7 +131,7 @@ impl Mqtt {
         let locked = Journal::open(&journal)?;
         let last_saved = LastSaved::open(&journal.with_added_extension("positions"))?;
         let saver = Saver::new(group.clone(), locked, last_saved, lists);
-        let mut failures = None;
+        let (mut failures, folder) = (None, journal.with_file_name("."));
         if let Some((commands, results)) = self.commands.clone().zip(self.results.clone()) {
             let relay = Relay {
                 group,
@@ -142,10 +144,24 @@ impl Mqtt {
                 results,
                 published: Published::open(&journal.with_added_extension("commands"))?,
                 rejects: Rejects::open(&self.rejects.with_added_extension("results"), "set aside")?,
+                folder: folder.clone(),
             };
             failures = Some(relay.start(self.options(&format!("{id}-results"))?, &stop));
         }
-        mqtt::run(options, (&self.topic, self.made_at.as_ref()), saver, &stop)?;
+        let is_stopping = Arc::clone(&stop);
+        let ended = run_until_stopped(&stop, STOP_WITHIN, move || {
+            intake::run(
+                options,
+                (&self.topic, self.made_at.as_ref()),
+                (saver, folder),
+                &is_stopping,
+            )
+        });
+        if ended.transpose()?.is_none() {
+            eprintln!(
+                "stopping with no answer from the group or the broker; the next bridge goes on from the journal"
+            );
+        }
         failures
             .and_then(|it| it.try_recv().ok())
             .map_or(Ok(()), Err)
