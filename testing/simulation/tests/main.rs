@@ -48,6 +48,7 @@ mod restores;
 mod rivals;
 mod salvage;
 mod shared_overloads;
+mod silence;
 mod slow_servers;
 mod small_queries;
 mod splits;

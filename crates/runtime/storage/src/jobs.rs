@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use directory::{LogId, PieceId};
+use directory::{LogId, PieceId, ServerId};
 use host::sync::Mutex;
 use server::{Checkpoint, Done, Job};
 use wire::ShardId;
@@ -33,14 +33,14 @@ const DELETE_BYTES_PER_S: u64 = 512 << 20;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Lane {
     Log(LogId),
-    Fetch(LogId),
+    Fetch(LogId, ServerId),
     Delete(ShardId),
     Directory,
     Origin,
     Plan,
 }
 
-/// The lanes that have a thread. Only the newest directory or plan waits, and a log has one fetch at a time. A
+/// The lanes that have a thread. Only the newest directory or plan waits, and a log has one fetch at a time from each peer. A
 /// waiting flush shares its entries with the replica, which keeps them until the flush is done anyway.
 type Lanes = Mutex<BTreeMap<Lane, VecDeque<Job>>>;
 
@@ -70,7 +70,7 @@ impl Jobs {
                 self.queue(Lane::Log(LogId::Shard(shard)), job)
             }
             Job::SaveCheckpoint { log, .. } => self.queue(Lane::Log(log), job),
-            Job::Fetch { log, .. } => self.queue(Lane::Fetch(log), job),
+            Job::Fetch { log, from, .. } => self.queue(Lane::Fetch(log, from), job),
             Job::Delete { shard, .. } => self.queue(Lane::Delete(shard), job),
             Job::Discard { log } => {
                 // A fetch or a task might otherwise run on for a long time, to no purpose.
@@ -262,6 +262,7 @@ fn carry_out(
         }
         Job::Fetch { log, from, after } => Some(Done::Fetched {
             log,
+            from,
             checkpoint: fetch(shared, &*shared.open_replica(log)?, from, after),
         }),
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,

@@ -357,6 +357,8 @@ pub enum Done {
     /// `None` if no peer could give one this time. The server asks again if it still needs one.
     Fetched {
         log: LogId,
+        /// As in the job, whoever gave it.
+        from: ServerId,
         checkpoint: Option<Checkpoint>,
     },
     /// Pieces are now durable or, with `None`, have been deleted or found damaged.

@@ -514,7 +514,7 @@ pub(crate) enum Reply {
         parent: ShardId,
         onward: Onward,
     },
-    /// The page is waiting for its turn on a link. Another reply follows.
+    /// The page is waiting for its turn on a link, and another reply follows. Under the id 0, it says only that the leader is there.
     Delayed,
     /// The read is refused, but the shard would take others that do not need the archive.
     ArchiveOverloaded,

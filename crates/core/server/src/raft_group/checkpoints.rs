@@ -24,24 +24,34 @@ const FULL_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How far a replica that is behind has got with a peer's checkpoint.
 pub(super) enum Fetch {
+    /// It may be asking for one.
     Idle,
-    Asking,
     Arrived(Box<Checkpoint>),
     Saving(Index),
 }
 
+/// A fetch that the disk has yet to answer.
+#[derive(PartialEq)]
+pub(super) enum Asked {
+    Wanted,
+    /// Another has brought a checkpoint since.
+    Overtaken,
+}
+
 impl RaftGroup {
+    /// It does not wait for an earlier leader's answer, which may never come. The first that arrives is taken.
     pub(super) fn fetch_checkpoint(&mut self, from: ServerId, out: &mut Outbox) {
-        self.fetch = Fetch::Asking;
-        out.jobs.push(Job::Fetch {
-            log: self.log,
-            from,
-            after: self.replica.applied(),
-        });
+        if self.asked.insert(from, Asked::Wanted).is_none() {
+            out.jobs.push(Job::Fetch {
+                log: self.log,
+                from,
+                after: self.replica.applied(),
+            });
+        }
     }
 
     pub fn is_fetching(&self) -> bool {
-        !matches!(self.fetch, Fetch::Idle)
+        !matches!(self.fetch, Fetch::Idle) || !self.asked.is_empty()
     }
 
     /// A light voter fetches a checkpoint after every flush, which is no news to an operator.
@@ -117,11 +127,18 @@ impl RaftGroup {
             self.writes_in_flight.pop_front();
         }
         match (done, &mut self.machine) {
-            (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
-                let checkpoint = checkpoint.filter(|it| self.can_start_from(it));
-                self.fetch = checkpoint.map_or(Fetch::Idle, |checkpoint| {
-                    Fetch::Arrived(Box::new(checkpoint))
-                });
+            (
+                Done::Fetched {
+                    from, checkpoint, ..
+                },
+                _,
+            ) => {
+                if self.asked.remove(&from) == Some(Asked::Wanted)
+                    && let Some(checkpoint) = checkpoint.filter(|it| self.can_start_from(it))
+                {
+                    self.fetch = Fetch::Arrived(Box::new(checkpoint));
+                    (self.asked.values_mut()).for_each(|it| *it = Asked::Overtaken);
+                }
             }
             (Done::ReadBackup { backup, .. }, _) => self.begin_again_from(backup.as_deref(), cx),
             (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, cx, load),

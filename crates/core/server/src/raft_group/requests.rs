@@ -45,7 +45,10 @@ impl RaftGroup {
             } if cx.holds_lease(&self.replica) => {
                 if !self.needs(requester.origin.server, cx.now) {
                     rpc.reply(self.log, requester, *id, Reply::NotAMember);
-                } else if let Some(shard) = self.shard() {
+                    return Ok(());
+                }
+                rpc.reply_without_an_answer(self.log, requester);
+                if let Some(shard) = self.shard() {
                     shard.reclaim_holder(requester.origin.server, cx, rpc);
                 }
                 return Ok(());

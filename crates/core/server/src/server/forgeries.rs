@@ -168,9 +168,13 @@ impl Bench {
                     Done::Flushed { shard, checkpoint }
                 }
                 Job::SaveCheckpoint { log, checkpoint } => Done::Checkpointed { log, checkpoint },
-                Job::Fetch { log, .. } => {
+                Job::Fetch { log, from, .. } => {
                     let checkpoint = self.checkpoint.clone();
-                    Done::Fetched { log, checkpoint }
+                    Done::Fetched {
+                        log,
+                        from,
+                        checkpoint,
+                    }
                 }
                 _ => continue,
             };

@@ -109,6 +109,7 @@ impl Shard {
             }
             // These bring thousands of sessions each, so they are bounded as reports are. The caller calls again.
             Call::Register(_) | Call::Reinstate(_) | Call::Mail(_) if !leader.has_room(&view) => {
+                rpc.reply_without_an_answer(log, requester);
                 return Ok(());
             }
             Call::Register(step) => {
@@ -128,6 +129,8 @@ impl Shard {
                     // A leader that has been deposed may never have seen the change.
                     leader.command(Command::NoOp, &view);
                     leader.withhold(requester, ResponseBody::Reply { id, reply });
+                } else {
+                    rpc.reply_without_an_answer(log, requester);
                 }
                 return Ok(());
             }
@@ -136,11 +139,12 @@ impl Shard {
                 return Ok(());
             }
             // An heir that loses its disk may begin its log again, until that has settled.
-            Call::GrantNonces if cx.layout().is_yet_to_begin_again(log) => return Ok(()),
             Call::GrantNonces
-                if let Some(grant) = leader.ledger.next_grant()
-                    && directory::nonce_range(shard, grant).is_none() =>
+                if cx.layout().is_yet_to_begin_again(log)
+                    || (leader.ledger.next_grant())
+                        .is_some_and(|it| directory::nonce_range(shard, it).is_none()) =>
             {
+                rpc.reply_without_an_answer(log, requester);
                 return Ok(());
             }
             Call::Inventory(inventory) => {
@@ -150,6 +154,7 @@ impl Shard {
             }
             Call::Transferred { id, outcome } => {
                 self.history.on_transferred(id, *outcome, cx.now);
+                rpc.reply_without_an_answer(log, requester);
                 return Ok(());
             }
             // The first such call begins it, and the operator repeats the call until it is answered.
@@ -157,8 +162,9 @@ impl Shard {
                 if !leader.ledger.compactions.contains(&compaction) {
                     leader.command(Command::Compact { id: compaction }, &view);
                 }
-                if self.history.has_compacted(compaction, &self.state) {
-                    rpc.reply(log, requester, id, done);
+                match self.history.has_compacted(compaction, &self.state) {
+                    true => rpc.reply(log, requester, id, done),
+                    false => rpc.reply_without_an_answer(log, requester),
                 }
                 return Ok(());
             }
@@ -169,7 +175,9 @@ impl Shard {
                     leader.command(Command::Purge, &view);
                 } else if self.history.has_purged(count, &self.state, cx.directory()) {
                     rpc.reply(log, requester, id, done);
+                    return Ok(());
                 }
+                rpc.reply_without_an_answer(log, requester);
                 return Ok(());
             }
             Call::MarkHistoryLost => {
@@ -177,8 +185,9 @@ impl Shard {
                 let mark = || self.mark_history_lost(replica, cx, rpc).then_some(done);
                 let reply = permits.carry_out(reign, requester.origin, once, cx.now, mark);
                 rpc.permits = permits;
-                if let Some(reply) = reply.unwrap_or_else(|permit| Some(Reply::Permit(permit))) {
-                    rpc.reply(log, requester, id, reply);
+                match reply.unwrap_or_else(|permit| Some(Reply::Permit(permit))) {
+                    Some(reply) => rpc.reply(log, requester, id, reply),
+                    None => rpc.reply_without_an_answer(log, requester),
                 }
                 return Ok(());
             }
@@ -200,10 +209,12 @@ impl Shard {
             }
             Call::AskForLostParts(child) => {
                 self.tell_of_losses(child, cx, rpc);
+                rpc.reply_without_an_answer(log, requester);
                 return Ok(());
             }
             Call::NoteLostParts { lost, reports_end } => {
                 self.on_parents_losses(requester.origin.server, (lost, reports_end), cx, rpc);
+                rpc.reply_without_an_answer(log, requester);
                 return Ok(());
             }
             Call::Ping => {
@@ -217,7 +228,7 @@ impl Shard {
                     Ok(Some(reply)) => {
                         leader.withhold(requester, ResponseBody::Reply { id, reply })
                     }
-                    Ok(None) => {}
+                    Ok(None) => rpc.reply_without_an_answer(log, requester),
                     Err(permit) => rpc.reply(log, requester, id, Reply::Permit(permit)),
                 }
                 leader.propose_if_full(replica, cx, &mut load.counters);
