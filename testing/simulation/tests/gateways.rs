@@ -199,13 +199,15 @@ fn a_gateway_that_asks_twice_under_a_chosen_number_is_never_misled() {
 
 fn lend_often(mut van: Van) {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let (mut from, mut made) = (Position::default(), 0);
+    let (mut from, mut made, mut has_asked) = (Position::default(), 0, false);
+    let mut doubted = None;
     for round in 0..120 {
         let reports = rng.random_range(1..4);
         // The first try, or its answer, is lost.
-        if rng.random() {
-            van.send(DEPOT, Some(from), reports);
-        }
+        let first = bool::then(rng.random(), || van.send(DEPOT, Some(from), reports));
+        // Bug 4205. A run that has asked may have been a standby, and this part one that an earlier run had stored.
+        let saved_by = matches!(first, Some(PartOutcome::Saved(..)) if has_asked && !van.is_issued)
+            .then_some(van.writer);
         for _ in 0..rng.random_range(0..3) {
             let others = rng.random_range(0..4);
             van.lend(others);
@@ -215,12 +217,23 @@ fn lend_often(mut van: Van) {
             van.writer += u32::from(restarts);
             if rng.random() && (restarts || van.is_issued) {
                 van.ask(DEPOT);
+                has_asked = true;
             }
         }
         if round % 30 == 10 {
             van.split();
         }
-        from = van.save(DEPOT, from, reports);
+        from = match van.send(DEPOT, Some(from), reports) {
+            // That answer gives its position out again, so the next part's repeat is doubted under any number.
+            PartOutcome::Doubtful(end)
+                if saved_by.is_some_and(|it| it < van.writer || doubted == Some(from)) =>
+            {
+                *doubted.insert(end)
+            }
+            PartOutcome::Saved(end, _) => end,
+            PartOutcome::Conflict(at) | PartOutcome::Passed(at) => van.save(DEPOT, at, reports),
+            other => panic!("{other:?} in round {round}"),
+        };
         made += reports;
         assert_eq!(van.count(), made, "in round {round}");
     }
@@ -542,4 +555,30 @@ fn an_operator_is_shown_why_a_gateways_part_was_refused() {
     assert_eq!(van.send(DEPOT, Some(from), 1), PartOutcome::Revoked);
     let why = van.summary().last_refusal.map(|it| it.why);
     assert_eq!(why, Some(server::Dropped::Revoked));
+}
+
+/// Bug 4205. Each run repeats its predecessor's last part, and only then asks or claims.
+#[test]
+fn a_later_number_is_doubted_only_for_the_first_part_of_a_run_that_took_over() {
+    for question in [None, Some(GatewayPart::CLAIM)] {
+        let mut van = Van::new(14);
+        van.send(DEPOT, question, 0);
+        let mut from = Position::default();
+        for parts in [2, 1, 2, 3, 1, 1, 2] {
+            let mut last = from;
+            for _ in 0..parts {
+                (last, from) = (from, van.save(DEPOT, from, 1));
+                assert_eq!(van.send(DEPOT, Some(last), 1), PartOutcome::Saved(from, 0));
+            }
+            van.writer += 1;
+            let wanted = match parts {
+                1 => PartOutcome::Doubtful(from),
+                _ => PartOutcome::Saved(from, 0),
+            };
+            let repeats = [(); 2].map(|()| van.send(DEPOT, Some(last), 1));
+            assert_eq!(repeats, [wanted; 2]);
+            van.writer += 1;
+            van.send(DEPOT, question, 0);
+        }
+    }
 }

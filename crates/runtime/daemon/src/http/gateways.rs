@@ -38,7 +38,7 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
     if needs_v4 && caller.directory()?.group_version() < GroupVersion::V4 {
         return Err(Refusal::NotFinalised.into());
     }
-    let parts = check(parts, writer.is_some(), gateway::key_of(name)).map_err(|why| {
+    let parts = check(parts, writer, gateway::key_of(name)).map_err(|why| {
         Failure::new(StatusCode::BAD_REQUEST, format!("{why}; nothing was saved"))
     })?;
     let reports = parts.iter().flat_map(|it| &it.reports);
@@ -93,7 +93,12 @@ pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Ba
     answer(outcomes.into_iter().map(Outcome::from).collect())
 }
 
-fn check(parts: Vec<Part>, has_writer: bool, key: PublicKey) -> Result<Vec<GatewayPart>, String> {
+fn check(
+    parts: Vec<Part>,
+    chosen: Option<u32>,
+    key: PublicKey,
+) -> Result<Vec<GatewayPart>, String> {
+    let has_writer = chosen.is_some();
     if !(1..=MAX_PARTS).contains(&parts.len()) {
         return Err(format!("give 1 to {MAX_PARTS} parts in a batch"));
     }
@@ -125,6 +130,7 @@ fn check(parts: Vec<Part>, has_writer: bool, key: PublicKey) -> Result<Vec<Gatew
             _ if has_writer && writer.is_some() => {
                 Some("give `writer` in the batch or in its parts, not in both".into())
             }
+            _ if chosen.or(writer) == Some(0) => Some("`writer` must be from 1".into()),
             fault => fault,
         };
         fault.map_or(Ok(part), |why| Err(format!("session {session}: {why}")))

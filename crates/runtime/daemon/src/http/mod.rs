@@ -28,6 +28,7 @@ mod reports;
 mod roles;
 mod routes;
 mod routing;
+mod saved_by;
 mod scopes;
 mod session_path;
 mod sessions;

@@ -31,7 +31,7 @@ use super::{
     failure::{Failure, Reply},
     inherited_flags, late_reports,
     queries::{MAX_WAITS, ask},
-    routing,
+    routing, saved_by,
     session_path::Session,
 };
 
@@ -171,7 +171,17 @@ impl Pages {
             run.trim(&mut page, &self.caller).await?;
         }
         let beyond = page.reports.iter().find(|it| it.position > self.saved_by);
-        page.end = beyond.map_or(page.end, |it| it.seq.min(page.end));
+        let mut beyond = beyond.map(|it| it.seq);
+        if let Some(seq) = &mut beyond
+            && page.reports[0].seq == *seq
+        {
+            *seq = saved_by::first_beyond(&self.caller, session, self.saved_by, *seq).await?;
+        }
+        if let (Some(end), Start::Last(count)) = (beyond, start) {
+            self.next = Some(Start::From(end.saturating_sub(count)));
+            return Box::pin(self.next(waits)).await;
+        }
+        page.end = beyond.map_or(page.end, |it| it.min(page.end));
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
         page.reports.retain(|report| report.seq < self.until);

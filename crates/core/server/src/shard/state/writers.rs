@@ -36,6 +36,20 @@ impl Shared {
         }
     }
 
+    /// All that lie before `seq`.
+    pub fn before(seq: u64) -> Option<Self> {
+        let last = seq.checked_sub(1)?;
+        Some(Self {
+            first: 0,
+            ..Self::at(last, 0)
+        })
+    }
+
+    /// Exempts a writer that has just been given the last of them, and has yet to save anything.
+    pub fn but_for(self, but_for: u32) -> Self {
+        Self { but_for, ..self }
+    }
+
     /// Adds `earlier`, unless no part can reach from there to the session's `next`.
     pub fn and(self, earlier: Option<Self>, next: u64) -> Self {
         let earlier = earlier.filter(|it| it.last + GatewayPart::MAX_REPORTS as u64 >= next);
@@ -54,9 +68,10 @@ impl Shared {
         self.last < seq
     }
 
-    pub fn covers(self, writer: u32, part: &GatewayPart) -> bool {
-        writer != self.but_for
-            && (part.expected).is_some_and(|it| (self.first..=self.last).contains(&it.next))
+    /// Whether a part from `seq` may be another's. It may follow the start of its `writer`'s tenure, or not.
+    pub fn covers(self, writer: u32, seq: u64, is_within_tenure: bool) -> bool {
+        let is_its_own = writer == self.but_for && (is_within_tenure || seq == self.last);
+        !is_its_own && (self.first..=self.last).contains(&seq)
     }
 }
 
@@ -75,6 +90,11 @@ impl Session {
         let is_its = |it: &Tenure| self.is_on(self.generation_for(self.writer(), *it));
         let tenure = [Tenure::Chosen, Tenure::Claimed].into_iter().find(is_its);
         tenure.filter(|_| self.writer() != 0)
+    }
+
+    /// Where it stood when it was last opened, or a later place if that was 65,536 reports ago.
+    pub fn opened_at_or_before(&self) -> u64 {
+        (self.position.next).saturating_sub(self.saved_since_opening())
     }
 
     /// How many reports it has saved since it was last opened, modulo 65,536.

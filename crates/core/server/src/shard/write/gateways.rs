@@ -20,6 +20,7 @@ use crate::{
         gateway_stops::{Stop, Stops},
         mail::Change,
         session::{Session, spoilt},
+        writers::{Shared, Tenure},
     },
 };
 
@@ -97,6 +98,9 @@ impl Leader {
         } else if let Some(outcome) =
             self.saved_before_it_was_barred(writer, part, &session, stop, view)
         {
+            if let (PartOutcome::Doubtful(at), Writer::OfBatch) = (outcome, part.writer) {
+                self.note_shared(part, Shared::at(at.next, 0), None, &session, view);
+            }
             return outcome;
         } else if { session.public_key } != Some(part.key) {
             return PartOutcome::NotGiven;
@@ -112,7 +116,7 @@ impl Leader {
             return PartOutcome::TryAgain(wait.as_millis() as u32 + 1);
         } else if writer < last_writer || writer == last_writer && part.is_a_claim() {
             let fenced = PartOutcome::Fenced(last_writer);
-            self.note_sharing(part, fenced, &session, view);
+            self.note_sharing(part, fenced, None, &session, view);
             return fenced;
         } else if last_writer == 0
             && unsaved(part, session.position).is_ok_and(|new| new.len() < part.reports.len())
@@ -132,36 +136,45 @@ impl Leader {
             stop = Some(Stop::before_any_report(&session));
         }
         if let Some(stop) = stop.as_mut().filter(|_| session.writer() == 0) {
-            (stop.resumed, stop.is_unmarked) = (session.position.next, false);
+            (stop.resumed, stop.is_unmarked) = (session.position.next, stop.writer == 0);
             self.change_mail(Change::Stops(Stops::one(id, part.key, *stop)), view);
         }
-        self.seat(writer, part, &mut session);
+        self.seat(writer, part, &mut session, view);
+        let stop = self.mail.stops().of(id, part.key).or(stop);
         if self.is_in_doubt(id, &session, view) {
             self.settle_doubt(id, &mut session, part.expected, view);
         }
         self.raise_alarm_for_a_part(part, &session, view);
         let stop = stop.map(|it| self.allowing_for_losses(id, it, view));
-        match new_reports(writer, part, &session, stop) {
+        match new_reports(
+            writer,
+            part,
+            &session,
+            (stop, self.may_have_forgotten_stops()),
+        ) {
             Ok(new) => self.save_part(part, new, session, (via, run), view),
             Err(mut outcome) => {
-                // Its own reports may be among those that it found when its stop had been forgotten.
-                if let (PartOutcome::Conflict(at), Some(stop)) = (outcome, stop)
-                    && stop.at.next == 0
-                    && !part.reports.is_empty()
-                    && part.expected.is_some_and(|it| it.next < stop.resumed)
-                    && self.may_have_forgotten_stops()
-                {
-                    outcome = PartOutcome::Doubtful(at);
+                // Its own reports may be among those that it found on its return, if its stop had been forgotten.
+                let may_be_its_own = match (outcome, stop) {
+                    (PartOutcome::Conflict(_), Some(stop)) => {
+                        stop.at.next == 0 && part.expected.is_some_and(|it| it.next < stop.resumed)
+                    }
+                    (PartOutcome::Passed(_), None) => session.generation.key_replacements() > 0,
+                    _ => false,
+                };
+                if may_be_its_own && !part.reports.is_empty() && self.may_have_forgotten_stops() {
+                    outcome = PartOutcome::Doubtful(session.position);
                 }
-                if writer == last_writer {
-                    self.note_sharing(part, outcome, &session, view);
+                if last_writer != 0 {
+                    let successor = (writer > last_writer).then_some(writer);
+                    self.note_sharing(part, outcome, successor, &session, view);
                 }
                 outcome
             }
         }
     }
 
-    fn may_have_forgotten_stops(&self) -> bool {
+    pub(super) fn may_have_forgotten_stops(&self) -> bool {
         self.mail.stops().may_have_forgotten() && self.ledger.version >= GroupVersion::V4
     }
 
@@ -181,7 +194,9 @@ impl Leader {
         }
         run.clear();
         let places = part.reports.len() - new.len()..;
-        let made = (places.zip(new)).map(|(nth, it)| (part.making(nth, view.date), &it[..]));
+        // The entry's date may be a little behind the group's, and ages count back from that.
+        let date = self.draft.offset().date_at(view.time);
+        let made = (places.zip(new)).map(|(nth, it)| (part.making(nth, date), &it[..]));
         let (reports, count) = (Run::append_made(made, run), new.len() as u8);
         let arrival = Arrival {
             via,
@@ -225,9 +240,18 @@ impl Leader {
             return Some(PartOutcome::NOT_NOW);
         }
         let first = end.next - part.reports.len() as u64;
+        let may_lack_notes =
+            { session.public_key } == Some(part.key) && self.may_have_forgotten_stops();
         let may_be_lost = (!is_kept || self.is_in_doubt(id, session, view))
             && (first >= position.next || self.may_lack_any_from(first, id, session, view));
-        if may_be_lost || may_be_anothers((writer, part), part.reports.len(), session, stop) {
+        if may_be_lost
+            || may_be_anothers(
+                (writer, part),
+                part.reports.len(),
+                session,
+                (stop, may_lack_notes),
+            )
+        {
             (self.ledger.version >= GroupVersion::V4).then_some(PartOutcome::Doubtful(end))
         } else {
             Some(PartOutcome::Saved(end, 0))
@@ -259,13 +283,24 @@ impl Leader {
             // A gateway that has saved nothing since its last stop may still hold a part from before that.
             let (last, position) = (self.mail.stops().of(id, key), session.position);
             let unmoved = last.filter(|it| it.resumed == position.next);
+            // The stop will speak for this writer, which did not save what came before its claim.
+            let is_a_new_claim = session.tenure() == Some(Tenure::Claimed)
+                && last.is_none_or(|it| it.writer != session.writer());
+            let others = match session.tenure() {
+                // Its notes may be among those that are forgotten.
+                Some(Tenure::Chosen) if self.may_have_forgotten_stops() => {
+                    Shared::before(position.next)
+                }
+                _ => Shared::before(session.opened_at_or_before()).filter(|_| is_a_new_claim),
+            };
+            let shared = last.and_then(|it| it.shared);
             let stop = Stop {
                 at: unmoved.map_or(position, |it| it.at),
                 time: unmoved.map_or(session.heard_from(), |it| it.time),
                 writer: session.writer(),
                 resumed: position.next,
                 is_unmarked: session.tenure().is_none(),
-                shared: last.and_then(|it| it.shared),
+                shared: others.map(|it| it.and(shared, position.next)).or(shared),
             };
             self.change_mail(Change::Stops(Stops::one(id, key, stop)), view);
         }
@@ -313,10 +348,10 @@ fn new_reports<'a>(
     writer: u32,
     part: &'a GatewayPart,
     session: &Session,
-    stop: Option<Stop>,
+    known @ (stop, _): (Option<Stop>, bool),
 ) -> Result<&'a [bytes::Bytes], PartOutcome> {
     let position = session.position;
-    let is_doubtful = |repeated| may_be_anothers((writer, part), repeated, session, stop);
+    let is_doubtful = |repeated| may_be_anothers((writer, part), repeated, session, known);
     if part.writer == Writer::Wanted {
         return Err(PartOutcome::Claimed(writer, position));
     }
