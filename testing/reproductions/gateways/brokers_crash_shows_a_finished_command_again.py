@@ -71,5 +71,5 @@ for payload in "hoot", "flash":
     await_the_result()
     bridge.terminate()
     bridge.wait()
-    need([it.unlink() for it in Path(group.root).glob("*.journal.commands")], "the bridge's file of commands")
+    need([it.unlink() for it in Path(group.root).glob("*.commands")], "the bridge's file of commands")
 verdict(done != ["unlock", "lock", "hoot", "flash"], f"the tracker did {done}")

@@ -19,7 +19,7 @@ use std::{
 use api::{
     commands::{Base64, CommandId, Handled, MAX_VEHICLES_IN_A_CALL, Refused},
     gateway::Payload,
-    relay::{Contents, Errand, Errands, Fetched, Receipt},
+    relay::{Contents, Errand, Fetched, Receipt, Relayed},
 };
 use authority::Name;
 use rumqttc::{Client, MqttOptions, Publish, QoS};
@@ -30,9 +30,10 @@ use super::{
     Message, Published, Rejects, TrustedRoot,
     deliveries::Deliveries,
     journal::Kept,
-    mqtt::{self, Topic},
+    mqtt::{self, MAX_UNACKNOWLEDGED, Topic},
     news::News,
     published::{Entry, Turn},
+    relay_calls::RelayCalls,
     saver::session_of,
 };
 use crate::{commands::command::follow, group::Group, times};
@@ -66,6 +67,12 @@ struct Shown {
 struct Work {
     news: Deliveries,
     client: Weak<Client>,
+    calls: RelayCalls,
+    /// The results that it has yet to acknowledge, which it does once none is unsaved.
+    in_hand: Vec<Publish>,
+    unsaved: Vec<(SessionId, Receipt, Message)>,
+    /// The topics that it has emptied of a command that had not ended, since the broker last answered.
+    emptied: Vec<SessionId>,
     /// The mailboxes to ask.
     due: BTreeSet<SessionId>,
     /// What each topic was last given on this connection.
@@ -106,33 +113,38 @@ impl Relay {
         changed: &Mutex<BTreeSet<SessionId>>,
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
-        let (client, due, shown, sessions) = Default::default();
+        let (client, in_hand, unsaved, emptied, due, shown, sessions) = Default::default();
         let mut work = Work {
             news,
             client,
+            calls: RelayCalls::new(),
+            in_hand,
+            unsaved,
+            emptied,
             due,
             shown,
             sessions,
         };
-        let mut checked_at = Instant::now();
+        let (mut checked_at, mut is_busy) = (Instant::now(), false);
         // Results may have queued up at the broker, and each look-up would ask every site.
         let named = |it| Some((self.published.name_of(it)?.parse().ok()?, it));
         (work.sessions).extend(self.published.sessions().filter_map(named));
         while !stop.load(Relaxed) {
-            let can_go_on = !work.due.is_empty() && work.client.strong_count() > 0;
-            let wait = LOOK_FOR_CHANGES_EVERY * u32::from(!can_go_on);
+            let wait = LOOK_FOR_CHANGES_EVERY * u32::from(!is_busy);
             work.news.check()?;
-            match work.news.next(wait).ok() {
+            let has_room = work.in_hand.len().max(work.unsaved.len()) < MAX_UNACKNOWLEDGED;
+            thread::sleep(wait * u32::from(!has_room));
+            match has_room.then(|| work.news.next(wait).ok()).flatten() {
                 // The broker may have lost what it was given, or have gone back to an earlier save.
                 Some(News::Connected(_, client)) => {
                     work.client = client;
+                    work.in_hand.clear();
                     work.shown.clear();
                     work.due.extend(self.published.sessions());
                 }
                 Some(News::Message(first)) => {
                     let batch = work.news.batch_from(first);
-                    self.save_results(&batch, &mut work)?;
-                    work.news.acknowledge(&work.client, &batch);
+                    self.take_results(batch, &mut work)?;
                 }
                 Some(News::CaughtUp) | None => {}
             }
@@ -142,58 +154,88 @@ impl Relay {
             if checked_at.elapsed() > CHECK_ALL_EVERY {
                 let directory = self.group.insist(api::Client::directory)?;
                 self.root.follow(directory.handshake_key)?;
-                work.shown.retain(|_, it| it.is_some());
-                work.due.extend(work.shown.keys());
+                // Each is published again, in case the vehicle's last gateway has emptied its topic since.
+                (work.due).extend(
+                    work.shown
+                        .drain()
+                        .filter_map(|(session, id)| id.map(|_| session)),
+                );
                 checked_at = Instant::now();
             }
+            is_busy = self.save_results(&mut work)?;
             // Without a broker it fetches nothing, so those commands can still be cancelled.
             if work.client.strong_count() > 0 {
-                let sessions = std::iter::from_fn(|| work.due.pop_first());
-                let errands = sessions
-                    .take(MAX_VEHICLES_IN_A_CALL)
-                    .map(|it| (it, None))
-                    .collect();
+                let sessions = work.due.extract_if(.., |it| work.calls.may_call(*it));
+                let errands = sessions.take(MAX_VEHICLES_IN_A_CALL).map(|it| (it, None));
+                let errands = BTreeMap::from_iter(errands);
+                is_busy |= !errands.is_empty();
                 self.exchange(errands, &mut work)?;
+            }
+            let mut emptied = std::mem::take(&mut work.emptied);
+            emptied.retain(|it| work.shown.get(it) == Some(&None));
+            if !emptied.is_empty() && work.news.await_broker(&work.client, stop) {
+                emptied.iter().for_each(|it| self.published.withdraw(*it));
+                self.published.sync()?;
             }
         }
         Ok(())
     }
 
-    /// Once this returns, each is saved or set aside.
-    fn save_results(&mut self, batch: &[Publish], work: &mut Work) -> anyhow::Result<()> {
-        let mut unsaved = Vec::new();
-        for publish in batch {
-            let (topic, payload) = (publish.topic.clone(), Payload(publish.payload.clone()));
+    fn take_results(&mut self, batch: Vec<Publish>, work: &mut Work) -> anyhow::Result<()> {
+        for mut publish in batch {
+            let (topic, payload) = (
+                publish.topic.clone(),
+                Payload(std::mem::take(&mut publish.payload)),
+            );
             let message = self.results.message(&Kept { topic, payload }, None);
             match self.receipt_in(&message, work)? {
-                Ok((session, receipt)) => unsaved.push((session, receipt, message)),
+                Ok((session, receipt)) => work.unsaved.push((session, receipt, message)),
                 Err(why) => self.rejects.add(&message, why),
             }
+            work.in_hand.push(publish);
         }
-        while !unsaved.is_empty() {
-            let mut errands = BTreeMap::new();
-            let sent = Vec::from_iter(unsaved.extract_if(.., |(session, receipt, _)| {
-                let fits = errands.len() < MAX_VEHICLES_IN_A_CALL && !errands.contains_key(session);
-                errands.extend(fits.then(|| (*session, Some(receipt.clone()))));
-                fits
-            }));
-            let refused = self.exchange(errands, work)?;
-            for (session, _, message) in sent {
-                let why = match refused.get(&session) {
-                    None => continue,
-                    Some(Refused::NoSuchCommand) => {
-                        "the vehicle's mailbox has offered no such command"
-                    }
-                    Some(Refused::VehicleRevoked) => "the vehicle is revoked",
-                    Some(Refused::NoRoom) => {
-                        "its shard has no room for a late result; publish it again later"
-                    }
-                    Some(_) => "the vehicle has not been given to this gateway",
-                };
-                self.rejects.add(&message, why);
+        Ok(())
+    }
+
+    /// Tries the next result of each vehicle whose shard may answer. Says whether there was any.
+    fn save_results(&mut self, work: &mut Work) -> anyhow::Result<bool> {
+        let mut errands = BTreeMap::new();
+        let ready = BTreeSet::from_iter(
+            work.unsaved
+                .iter()
+                .map(|it| it.0)
+                .filter(|it| work.calls.may_call(*it)),
+        );
+        for (session, receipt, _) in work.unsaved.iter().filter(|it| ready.contains(&it.0)) {
+            if errands.len() < MAX_VEHICLES_IN_A_CALL {
+                errands
+                    .entry(*session)
+                    .or_insert_with(|| Some(receipt.clone()));
             }
         }
-        self.rejects.sync()
+        let mut answers = self.exchange(errands, work)?;
+        work.unsaved.retain(|(session, _, message)| {
+            let why = match answers.remove(session) {
+                None => return true,
+                Some(None) => return false,
+                Some(Some(Refused::NoSuchCommand)) => {
+                    "the vehicle's mailbox has offered no such command, or has it as rejected"
+                }
+                Some(Some(Refused::VehicleRevoked)) => "the vehicle is revoked",
+                Some(Some(Refused::NoRoom)) => {
+                    "its shard has no room for a late result; publish it again later"
+                }
+                Some(Some(_)) => "the vehicle has not been given to this gateway",
+            };
+            self.rejects.add(message, why);
+            false
+        });
+        self.rejects.sync()?;
+        if work.unsaved.is_empty() {
+            let in_hand = std::mem::take(&mut work.in_hand);
+            work.news.acknowledge(&work.client, &in_hand);
+        }
+        Ok(!ready.is_empty())
     }
 
     fn receipt_in(
@@ -224,31 +266,52 @@ impl Relay {
         }))
     }
 
-    /// Saves the receipts, and has each vehicle's topic show what is next. Gives the refusals.
+    /// Saves the receipts, and has each vehicle's topic show what is next. Gives those that were answered, with any refusal.
     fn exchange(
         &mut self,
         receipts: BTreeMap<SessionId, Option<Receipt>>,
         work: &mut Work,
-    ) -> anyhow::Result<HashMap<SessionId, Refused>> {
-        if receipts.is_empty() {
-            return Ok(HashMap::new());
-        }
+    ) -> anyhow::Result<HashMap<SessionId, Option<Refused>>> {
         let errand = |(session, receipt)| Errand {
             session,
             receipt,
             fetch: true,
         };
-        let errands = Errands {
-            vehicles: receipts.into_iter().map(errand).collect(),
-        };
-        let answer = self.group.insist(|server| server.relay(&errands))?;
-        let refused = HashMap::from_iter(answer.refused.iter().map(|it| (it.session, it.reason)));
+        let mut answered = HashMap::new();
+        for (errands, answer) in
+            (work.calls).make(&mut self.group, receipts.into_iter().map(errand))?
+        {
+            let Some(answer) = answer else {
+                let fetches = errands.iter().filter(|it| it.receipt.is_none());
+                work.due.extend(fetches.map(|it| it.session));
+                continue;
+            };
+            answered.extend(errands.iter().map(|it| (it.session, None)));
+            answered.extend(
+                answer
+                    .refused
+                    .iter()
+                    .map(|it| (it.session, Some(it.reason))),
+            );
+            self.follow(errands, answer, work)?;
+        }
+        Ok(answered)
+    }
+
+    fn follow(
+        &mut self,
+        errands: Vec<Errand>,
+        answer: Relayed,
+        work: &mut Work,
+    ) -> anyhow::Result<()> {
+        let refused =
+            HashMap::<_, _>::from_iter(answer.refused.iter().map(|it| (it.session, it.reason)));
         let mut fetched =
             HashMap::<_, _>::from_iter(answer.commands.into_iter().map(|it| (it.session, it)));
         let (mut to_show, mut rejections) = (Vec::new(), Vec::new());
         for Errand {
             session, receipt, ..
-        } in errands.vehicles
+        } in errands
         {
             if receipt.is_some() && refused.contains_key(&session) {
                 work.due.insert(session);
@@ -256,10 +319,19 @@ impl Relay {
             } else if let Some(receipt) = receipt.filter(|it| it.outcome != Handled::Received) {
                 self.published.end(session, receipt.id);
             }
+            // Its topic is now another gateway's.
+            if refused.get(&session) == Some(&Refused::NotGiven)
+                && !self.published.may_be_on_offer(session)
+            {
+                continue;
+            }
             let mut next = None;
             if let Some(fetched) = fetched.remove(&session) {
                 match self.admit(&fetched, work) {
                     Ok(shown) => next = Some(shown),
+                    // The tracker may have it, and our clock may be fast. So the mailbox is left to end it.
+                    Err(Handled::Expired)
+                        if self.published.find(session, fetched.command.id).is_some() => {}
                     Err(outcome) => rejections.push(rejection(fetched, outcome)),
                 }
             }
@@ -268,16 +340,15 @@ impl Relay {
         self.published.sync()?;
         (to_show.into_iter()).try_for_each(|(session, next)| self.show(session, next, work))?;
         if !rejections.is_empty() {
-            let errands = Errands {
-                vehicles: rejections,
-            };
-            let answer = self.group.insist(|server| server.relay(&errands))?;
-            // Those would be fetched again at once.
-            thread::sleep(RETRY_AFTER * u32::from(!answer.refused.is_empty()));
-            work.due
-                .extend(errands.vehicles.iter().map(|it| it.session));
+            for (errands, answer) in work.calls.make(&mut self.group, rejections)? {
+                // Those would be fetched again at once.
+                thread::sleep(
+                    RETRY_AFTER * u32::from(answer.is_some_and(|it| !it.refused.is_empty())),
+                );
+                work.due.extend(errands.iter().map(|it| it.session));
+            }
         }
-        Ok(refused)
+        Ok(())
     }
 
     /// It believes only the envelope, and a name that the signed session was made from.
@@ -299,6 +370,7 @@ impl Relay {
             digest: Base64(envelope.receipt_digest().to_vec().into()),
             expires_ms: contents.expires_ms,
             has_ended: false,
+            is_withdrawn: false,
             turn: None,
         };
         work.sessions.insert(name, session);
@@ -315,6 +387,9 @@ impl Relay {
         {
             let payload = next.as_ref().map(serde_json::to_vec).transpose()?;
             let (topic, payload) = (self.commands.of(name), payload.unwrap_or_default());
+            if id.is_none() && self.published.may_be_on_offer(session) {
+                work.emptied.push(session);
+            }
             work.news.send(&work.client, |it| {
                 Ok(it.try_publish(&topic, QoS::AtLeastOnce, true, &payload[..])?)
             });

@@ -141,17 +141,18 @@ impl Deliveries {
         self.send(client, |it| Ok(it.try_disconnect()?));
     }
 
-    /// Until the broker has read all that was sent to it, or the connection has gone. Nothing answers an acknowledgement,
-    /// so this ends a subscription that was never made, which a broker must answer (MQTT 3.1.1, section 3.10.4).
-    pub fn await_broker(&mut self, client: &Weak<Client>, stop: &AtomicBool) {
+    /// Until the broker has read all that was sent to it, or the connection has gone. Says whether it has. Nothing answers an
+    /// acknowledgement, so this ends a subscription that was never made, which a broker must answer (MQTT 3.1.1, section 3.10.4).
+    pub fn await_broker(&mut self, client: &Weak<Client>, stop: &AtomicBool) -> bool {
         self.send(client, |it| Ok(it.try_unsubscribe("wrenfield/none")?));
         while client.strong_count() > 0 && !stop.load(Relaxed) {
             match self.receive(LOOK_FOR_SIGNALS_EVERY) {
-                Ok(News::CaughtUp) => return,
+                Ok(News::CaughtUp) => return true,
                 Ok(news) => self.keep(news),
                 Err(_) => {}
             }
         }
+        false
     }
 
     /// For a connection that has gone: whether the broker still has what it sent by that one. Only the next connection

@@ -30,6 +30,8 @@ use crate::signals::LOOK_FOR_SIGNALS_EVERY;
 
 /// For the messages in hand to be saved, and again for the last acknowledgements to be sent.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a crash, only the ids of the messages since then can make another message pass for a repeat.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
 
 struct Intake<'a> {
     topic: &'a Topic,
@@ -47,6 +49,8 @@ struct Link {
     in_hand: Vec<Publish>,
     /// The acknowledgements that the broker is not known to have read.
     unread: usize,
+    /// When the first of those was sent.
+    unread_since: Option<Instant>,
     /// The messages that were saved after it had gone.
     orphans: usize,
     /// The next connection brings the rest of its messages again.
@@ -94,9 +98,14 @@ impl Intake<'_> {
         let wait = (self.saver.next_try_in())
             .map_or(LOOK_FOR_SIGNALS_EVERY, |it| it.min(LOOK_FOR_SIGNALS_EVERY));
         deliveries.check()?;
-        if link.unread > MAX_UNACKNOWLEDGED {
-            deliveries.await_broker(&link.client, stop);
-            link.unread = 0;
+        let is_overdue = link
+            .unread_since
+            .is_some_and(|it| it.elapsed() > CONFIRM_WITHIN);
+        if link.unread > MAX_UNACKNOWLEDGED || is_overdue {
+            if deliveries.await_broker(&link.client, stop) {
+                self.saver.journal.note(Record::Confirmed)?;
+            }
+            (link.unread, link.unread_since) = (0, None);
         } else if link.orphans > MAX_UNACKNOWLEDGED {
             if let Some(will_come_again) = deliveries.will_come_again(wait) {
                 (link.orphans, link.is_passing_over) = (0, will_come_again);
@@ -176,6 +185,7 @@ impl Intake<'_> {
             self.saver.journal.note(Record::Acknowledging)?;
             self.deliveries.acknowledge(&link.client, &in_hand);
             link.unread += owed;
+            link.unread_since.get_or_insert_with(Instant::now);
         }
         if std::mem::take(&mut link.is_to_end) {
             self.deliveries
@@ -196,15 +206,20 @@ impl Intake<'_> {
             self.settle()?;
         }
         // The listener ends once the broker has read this, and so the acknowledgements before it.
+        let is_connected = self.link.client.strong_count() > 0;
         self.deliveries.disconnect(&self.link.client);
-        while let Ok(news) = self.deliveries.next(STOP_TIMEOUT) {
-            match news {
-                News::Connected(record, client) => {
+        loop {
+            match self.deliveries.next(STOP_TIMEOUT) {
+                Ok(News::Connected(record, client)) => {
                     self.saver.journal.note(record)?;
                     self.deliveries.disconnect(&client);
                 }
-                News::Message(it) => self.saver.journal.recognise(delivery_of(&it)),
-                News::CaughtUp => {}
+                Ok(News::Message(it)) => self.saver.journal.recognise(delivery_of(&it)),
+                Ok(News::CaughtUp) => {}
+                Err(RecvTimeoutError::Disconnected) if is_connected => {
+                    break self.saver.journal.note(Record::Confirmed)?;
+                }
+                Err(_) => break,
             }
         }
         self.saver.journal.compact()

@@ -65,6 +65,8 @@ pub enum Record {
     Acknowledging,
     /// As `Took`, while earlier messages are unsettled. Release 0.4.0 would forget those at a `Took`, and reads no further than this.
     TookMore(Vec<Delivery>, Vec<Kept>),
+    /// The broker has read this connection's acknowledgements so far.
+    Confirmed,
 }
 
 impl State {
@@ -90,6 +92,7 @@ impl State {
                     .iter()
                     .for_each(|it| drop(self.unsettled.remove(it)));
             }
+            Record::Confirmed => self.redeliveries.on_confirmed(),
             Record::Acknowledging => self.redeliveries.on_acknowledging(),
         }
     }

@@ -14,6 +14,7 @@ mod published;
 mod recent;
 mod redeliveries;
 mod rejects;
+mod relay_calls;
 mod saver;
 mod trusted_root;
 

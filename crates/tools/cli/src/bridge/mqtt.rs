@@ -39,7 +39,7 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(500);
 /// A filter with one `+`, which stands for the vehicle's name.
 #[derive(Clone)]
 pub struct Topic {
-    pub(super) filter: String,
+    pub filter: String,
     name_at: usize,
 }
 

@@ -33,6 +33,9 @@ pub struct Entry {
     pub expires_ms: u64,
     /// It is finished, or a later one has been published.
     pub has_ended: bool,
+    /// It has not ended, but the broker has emptied its topic since.
+    #[serde(default)]
+    pub is_withdrawn: bool,
     /// [`Published::admit`] gives it. Release 0.4.0 gave none.
     #[serde(default)]
     pub turn: Option<Turn>,
@@ -108,7 +111,9 @@ impl Published {
     pub fn admit(&mut self, mut entry: Entry) -> Option<Turn> {
         match self.find(entry.session, entry.id) {
             Some(known) if known.has_ended || known.digest.0 != entry.digest.0 => return None,
-            Some(known) if known.turn.is_some() => return known.turn.clone(),
+            Some(known) if known.turn.is_some() && !known.is_withdrawn => {
+                return known.turn.clone();
+            }
             _ => {}
         }
         let last = self.vehicles.get(&entry.session).and_then(|it| it.last());
@@ -116,6 +121,23 @@ impl Published {
         entry.turn = Some(turn.clone());
         self.note(entry);
         Some(turn)
+    }
+
+    /// Whether the last command that it published for this vehicle may still be waiting in its topic.
+    pub fn may_be_on_offer(&self, session: SessionId) -> bool {
+        let last = self.vehicles.get(&session).and_then(|it| it.last());
+        last.is_some_and(|it| !it.has_ended && !it.is_withdrawn)
+    }
+
+    pub fn withdraw(&mut self, session: SessionId) {
+        if let Some(mut entry) = self
+            .vehicles
+            .get(&session)
+            .and_then(|it| it.last().cloned())
+        {
+            entry.is_withdrawn = true;
+            self.note(entry);
+        }
     }
 
     pub fn end(&mut self, session: SessionId, id: CommandId) {
@@ -206,6 +228,7 @@ mod tests {
             digest: Base64(vec![id; 8].into()),
             expires_ms: times::now().0,
             has_ended: false,
+            is_withdrawn: false,
             turn: None,
         }
     }

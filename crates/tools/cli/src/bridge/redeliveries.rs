@@ -100,6 +100,12 @@ pub struct Redeliveries {
     /// The broker may have gone back, and so many more messages could be repeats. The first that is new ends them.
     #[serde(default)]
     repeats_left: u64,
+    /// The broker has read the acknowledgements of so many. Their ids may since have come round, under another bridge.
+    #[serde(default)]
+    confirmed: u64,
+    /// What that will be once it has read those of this connection.
+    #[serde(skip)]
+    acknowledged: u64,
     #[serde(skip)]
     step: Step,
     /// Those that the next acknowledgements are for.
@@ -118,7 +124,7 @@ impl Redeliveries {
         // Release 0.4.0 kept no others.
         (self.by_id.values()).for_each(|it| self.recent.add(it.hash));
         (self.connection, self.connected_at) = (connection, self.count);
-        self.step = Step::NoneYet;
+        (self.step, self.acknowledged) = (Step::NoneYet, 0);
         // What came by an earlier one is not acknowledged until it comes again.
         self.judged.clear();
     }
@@ -202,7 +208,8 @@ impl Redeliveries {
             self.step = Step::Broken;
         }
         // Redeliveries come first, and in order. So one that leaves a gap follows some that went to another journal.
-        let leaves_a_gap = earlier.is_none() && !self.reuses_ids && follows == Some(false);
+        let may_begin_afresh = self.reuses_ids || id == FIRST_ID && earlier.is_some();
+        let leaves_a_gap = follows == Some(false) && !may_begin_afresh;
         self.is_whole = !is_dup || self.is_whole && !leaves_a_gap;
         let is_familiar = self.recent.may_have(hash);
         let has_its_place = equal.is_some_and(|it| it.nth < self.connected_at && !self.reuses_ids);
@@ -245,7 +252,8 @@ impl Redeliveries {
     /// A message that keeps its id comes by every connection. If one did not show it, then a broker that had gone back, as
     /// after a crash, may have used that connection to send another under its id.
     fn still_has_its_id(&self, passed: Passed) -> bool {
-        passed.connection + 1 >= self.connection
+        passed.nth >= self.confirmed
+            && passed.connection + 1 >= self.connection
             && (!passed.may_be_acknowledged || self.counts_through_ids() && !passed.begins_a_run)
     }
 
@@ -264,8 +272,16 @@ impl Redeliveries {
             self.run = Run::Acknowledged;
         }
         for id in mem::take(&mut self.judged) {
-            (self.by_id.entry(id)).and_modify(|it| it.may_be_acknowledged = true);
+            if let Some(passed) = self.by_id.get_mut(&id) {
+                passed.may_be_acknowledged = true;
+                self.acknowledged = self.acknowledged.max(passed.nth + 1);
+            }
         }
+    }
+
+    /// The broker has read every acknowledgement that this connection has carried.
+    pub fn on_confirmed(&mut self) {
+        self.confirmed = self.confirmed.max(self.acknowledged);
     }
 }
 
@@ -464,6 +480,22 @@ mod tests {
         let mut seen = after((1..=u16::MAX).chain(1..=3));
         reconnect(&mut seen);
         assert_eq!(deliver(&mut seen, 1..=4, true), "DDDD");
+    }
+
+    /// Bug 4225.
+    #[test]
+    fn no_message_repeats_one_whose_acknowledgement_the_broker_has_read() {
+        for (first, verdicts) in [(8, "DDDD"), (10, "RRNN")] {
+            let mut seen = after(1..=9);
+            seen.on_confirmed();
+            deliver(&mut seen, [10, 11], false);
+            seen.on_acknowledging();
+            // These two may be unread, whatever a later connection confirms.
+            seen.on_connected(1, true);
+            seen.on_confirmed();
+            reconnect(&mut seen);
+            assert_eq!(deliver(&mut seen, first..first + 4, true), verdicts);
+        }
     }
 
     /// Bug 4340.

@@ -307,8 +307,8 @@ impl Saver {
 
     /// A part that was not saved is the same at the next try, so it is saved once even if this try got through.
     fn try_once(&mut self, writer: u32, unsaved: &mut Unsaved) -> anyhow::Result<()> {
-        let (mut unsaved, mut reports, mut bytes) = (Vec::from_iter(unsaved), 0, 0);
-        unsaved.retain(|(session, messages)| {
+        let (mut due, mut reports, mut bytes) = (Vec::from_iter(&mut *unsaved), 0, 0);
+        due.retain(|(session, messages)| {
             if self.writer_of(session) != writer || self.retry_at.contains_key(session) {
                 return false;
             }
@@ -319,9 +319,7 @@ impl Saver {
         });
         let (mut answered, mut settled) = (Vec::new(), Vec::new());
         let mut taken_over = None;
-        for ((part, outcome), (_, messages)) in
-            self.send(writer, &unsaved)?.into_iter().zip(unsaved)
-        {
+        for ((part, outcome), (_, messages)) in self.send(writer, &due)?.into_iter().zip(due) {
             let session = part.session;
             if self.is_in_doubt(session, outcome) || matches!(outcome, Outcome::Doubtful(_)) {
                 for (_, message) in messages.iter().take(part.reports.len()) {
@@ -385,6 +383,13 @@ impl Saver {
                 self.contested.remove(&session);
             }
             answered.push(session);
+        }
+        // They stay in the journal, which may have the only copy.
+        for (_, message) in unsaved.values().flatten().filter(|_| taken_over.is_some()) {
+            self.doubts.add(
+                message,
+                "the bridge that has taken over may save it, as this one will at its next start",
+            );
         }
         self.settle(answered, settled)?;
         if let Some((session, writer)) = taken_over {

@@ -133,6 +133,18 @@ impl Mqtt {
         let saver = Saver::new(group.clone(), locked, last_saved, lists);
         let (mut failures, folder) = (None, journal.with_file_name("."));
         if let Some((commands, results)) = self.commands.clone().zip(self.results.clone()) {
+            let mut file = journal.with_added_extension("commands");
+            // It is about those topics, whichever queue the reports come by. Release 0.4.0 named it for the queue.
+            if self.journal.is_none() {
+                let topics = xxh3_64(format!("{name} {}", commands.filter).as_bytes());
+                let extension = format!("{topics:016x}.commands");
+                let earlier =
+                    std::mem::replace(&mut file, self.rejects.with_added_extension(extension));
+                if earlier.exists() && !file.exists() {
+                    fs::rename(&earlier, &file)
+                        .with_context(|| format!("cannot rename {}", earlier.display()))?;
+                }
+            }
             let relay = Relay {
                 group,
                 root: TrustedRoot::open(
@@ -142,7 +154,7 @@ impl Mqtt {
                 )?,
                 commands,
                 results,
-                published: Published::open(&journal.with_added_extension("commands"))?,
+                published: Published::open(&file)?,
                 rejects: Rejects::open(&self.rejects.with_added_extension("results"), "set aside")?,
                 folder: folder.clone(),
             };

@@ -2,7 +2,7 @@
 
 use directory::{Directory, GroupVersion};
 use types::mail::{Answer, Errand, Fetched, Outcome, Refused, RelayedReceipt};
-use wire::{Fingerprint, MAX_RESULT_BYTES, PublicKey, Receipt, SessionId};
+use wire::{Fingerprint, Handled, MAX_RESULT_BYTES, PublicKey, Receipt, SessionId};
 
 use super::{
     Leader, LeaderView,
@@ -77,7 +77,8 @@ impl Leader {
         // A vehicle has no use for this answer, but whoever writes a gateway needs to know that a result went nowhere.
         let is_kept = self.mail.boxes.letters(session).any(|(letter, batch)| {
             let is_its_own = batch.heading.id == receipt.id && is_for(receipt, letter, batch);
-            is_its_own && letter.progress.handled.is_some()
+            let has_as_much = |kept: Handled| kept.is_finished() || !receipt.handled.is_finished();
+            is_its_own && letter.progress.handled.is_some_and(has_as_much)
                 || batch.heading.id == inverted(receipt.id)
         });
         is_kept.then_some(()).ok_or(Refused::NoSuchCommand)
