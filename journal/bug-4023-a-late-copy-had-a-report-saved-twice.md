@@ -7,9 +7,9 @@ So the gateway's first try was `doubtful`, for which the guide says to send the 
 
 A server that has needed a second permit for a call now [says `try_again`](a-call-has-one-answer.md) in place of any refusal, so the gateway knows that it has had two tries.
 
-And `passed` notes nothing if the part began after its writer's first position, and after every position that was given out twice. Only one process was given that place, and it has gone on since.
-To leave the position out of the answer would have been simpler, but gateways are told to compare its hash.
+And a part that may be such a late copy is first told `try_again`, which gives no position and so needs no note. Whoever awaits it sends it again, and is then told `passed`.
+To leave the position out of `passed` would have been simpler, but gateways are told to compare its hash. To give it with no note [lost a report](bug-4260-passed-gave-a-position-with-no-note.md).
 
-A late copy of a run's very first part still leaves a note, since a second process could have stored that position. That can cost a needless `doubtful`, at a second try, which the gateway records.
+A second late copy for one vehicle, under one leader, still leaves a note. That can cost a needless `doubtful`, at a second try, which the gateway records.
 
 The tests are the simulation's `gateways::a_first_try_is_never_doubted_for_its_servers_own_repeat` and `a_late_copy_of_a_lone_processs_part_makes_no_later_repeat_doubtful`.

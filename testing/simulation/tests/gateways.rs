@@ -491,10 +491,15 @@ fn a_late_copy_of_a_lone_processs_part_makes_no_later_repeat_doubtful() {
     let two = van.save(DEPOT, one, 1);
     let three = van.save(DEPOT, two, 1);
 
-    assert_eq!(van.send(DEPOT, Some(one), 1), PartOutcome::Passed(three));
+    assert_eq!(van.send(DEPOT, Some(one), 1), PartOutcome::TryAgain(0));
 
     let four = van.save(DEPOT, three, 1);
     assert_eq!(van.send(DEPOT, Some(three), 1), PartOutcome::Saved(four, 0));
+
+    // Bug 4260. It was a standby's, which is now given the position.
+    assert_eq!(van.send(DEPOT, Some(one), 1), PartOutcome::Passed(four));
+    let five = van.save(DEPOT, four, 1);
+    assert_eq!(van.send(DEPOT, Some(four), 1), PartOutcome::Doubtful(five));
 }
 
 /// Bug 4045.

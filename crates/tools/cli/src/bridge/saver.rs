@@ -38,7 +38,9 @@ type Unsaved = BTreeMap<SessionId, VecDeque<(Nth, Message)>>;
 
 pub struct Saver {
     group: Group,
-    /// The second of its start, which is the number that it first claims each session under.
+    /// The second of its start.
+    started: u32,
+    /// The number that it first claims each session under. It is `started`, unless the clock has gone back since.
     writer: u32,
     /// Later numbers, for the sessions that had that one already. No other session is written under them, or this
     /// bridge could fence one that started after it.
@@ -74,9 +76,11 @@ impl Saver {
         last_saved: LastSaved,
         [rejects, doubts]: [Rejects; 2],
     ) -> Self {
+        let started = await_second(times::now().0 / 1000 + 1);
         Self {
             group,
-            writer: await_second(times::now().0 / 1000 + 1),
+            started,
+            writer: started,
             contested: HashMap::new(),
             journal,
             last_saved,
@@ -183,13 +187,21 @@ impl Saver {
         *self.contested.get(session).unwrap_or(&self.writer)
     }
 
-    /// The group would refuse its number for any session that does not have it yet.
+    /// While the clock is behind the second of its start, the group may refuse that number for a session that does not
+    /// have it yet. That lasts if the clock was fast then, and passes if it is slow now.
     fn allow_for_a_clock_that_was_fast(&mut self) {
-        if is_from_a_fast_clock(self.writer) {
+        let writer = if !is_from_a_fast_clock(self.started) {
+            self.started
+        } else if is_from_a_fast_clock(self.writer) {
+            await_second(times::now().0 / 1000 + 1)
+        } else {
+            self.writer
+        };
+        if writer != self.writer {
             for &session in self.positions.keys() {
                 self.contested.entry(session).or_insert(self.writer);
             }
-            self.writer = await_second(times::now().0 / 1000 + 1);
+            self.writer = writer;
         }
     }
 

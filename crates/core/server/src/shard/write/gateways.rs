@@ -153,6 +153,9 @@ impl Leader {
             (stop, self.may_have_forgotten_stops()),
         ) {
             Ok(new) => self.save_part(part, new, session, (via, run), view),
+            Err(PartOutcome::Passed(_)) if self.may_be_a_late_copy(part, &session) => {
+                PartOutcome::TryAgain(0)
+            }
             Err(mut outcome) => {
                 // Its own reports may be among those that it found on its return, if its stop had been forgotten.
                 let may_be_its_own = match (outcome, stop) {

@@ -19,6 +19,7 @@ use replication::CommitQueue;
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId};
 
 use super::{
+    BySession,
     admission::{AdmissionControl, Headroom},
     alarms::implied_by,
     backup_requests::BackupRequests,
@@ -68,6 +69,8 @@ pub(crate) struct Leader {
     pub(super) changes: Changes,
     pub(super) grace: Grace,
     pub(super) doubts: Doubts,
+    /// The sessions whose gateways have been told to try again in place of `Passed`, and have yet to.
+    pub(super) put_off: BySession<()>,
     reorder: Reorder,
     pub(super) reservations: Reservations,
     pub refusals: Refusals,
@@ -132,6 +135,7 @@ impl Leader {
             changes: Changes::new(),
             grace: Grace::default(),
             doubts: Doubts::default(),
+            put_off: BySession::default(),
             reorder: Reorder::default(),
             reservations: Reservations::default(),
             refusals: Refusals::default(),

@@ -53,6 +53,22 @@ impl Leader {
         self.change(part.session, *session);
     }
 
+    /// Whether `Passed` is best put off, since the part may be a late copy that nobody awaits. That answer gives out the
+    /// session's position a second time, which would have a lone process doubted there. Whoever does await it sends it again.
+    pub(super) fn may_be_a_late_copy(&mut self, part: &GatewayPart, session: &Session) -> bool {
+        let from = part.expected.map_or(0, |it| it.next);
+        let shared = (self.mail.stops().of(part.session, part.key)).and_then(|it| it.shared);
+        let may_be = part.writer == Writer::OfBatch
+            && session.tenure() == Some(Tenure::Chosen)
+            && from >= session.opened_at_or_before()
+            && shared.is_none_or(|it| it.ends_before(from));
+        if !may_be || self.put_off.remove(&part.session).is_some() {
+            return false;
+        }
+        self.put_off.insert(part.session, ());
+        true
+    }
+
     /// For the answer to a part, unless it is the first that the session has had from this gateway. `successor` is its
     /// writer, if that has just taken over.
     pub(super) fn note_sharing(
@@ -77,13 +93,6 @@ impl Leader {
                 if successor.is_some() && shared.is_some_and(|it| !it.ends_before(next)) =>
             {
                 Shared::at(next, 0)
-            }
-            // Only one process was given that position, and it has gone on since. So this is a late copy, which nobody awaits.
-            (PartOutcome::Passed(_), Some(from))
-                if next.saturating_sub(from.next) < session.saved_since_opening()
-                    && shared.is_none_or(|it| it.ends_before(from.next)) =>
-            {
-                return;
             }
             (
                 PartOutcome::Conflict(at)
