@@ -9,6 +9,8 @@ A store starts its workers and one thread for blocking calls at once, where a fa
 
 Running the waiting work on that one thread was rejected, since a busy lane never ends, and would starve the others. So a server with no room at all flushes nothing until it has some, and says so in its log.
 
+A tester of this fix also saw a server that had no room outlast SIGTERM by over 20 s, since it waits for its jobs to start. Its unit kills it after 40 s, which loses nothing.
+
 **The cost.** One more thread, and a store keeps up to 32 idle ones, where it let them go after 10 s.
 
 **Tests.** `hosts/server_aborts_when_it_cannot_start_a_thread.py`, and one in `host/src/starter.rs`.

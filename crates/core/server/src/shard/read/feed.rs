@@ -123,7 +123,7 @@ impl Feed<'_> {
             Some(date) if is_new && date == history_starts => timeline.starts,
             // Clocks that once leapt over a later date have not shown it, and must not keep its readers out.
             Some(date) if is_new && date > history_starts => (state.calendar.first_shown(date))
-                .unwrap_or_else(|| state.calendar.first_dated(date, cursor.from)),
+                .unwrap_or_else(|| state.calendar.last_passed(date)),
             Some(date) => state.calendar.first_dated(date, cursor.from),
             None => cursor.from,
         };
@@ -552,6 +552,24 @@ mod tests {
             "the fast spell leapt over it"
         );
         assert!(is_refused(50_000, 2500, 2400));
+    }
+
+    /// Bug 4264.
+    #[test]
+    fn a_date_in_a_kept_blackout_or_leap_is_not_refused_for_fast_clocks_that_have_expired() {
+        let mut state = State::new(ShardId(0));
+        for (at, offset) in [(1000, 50_000), (2000, 0), (6000, 500)] {
+            (state.calendar).add_entry(GroupTime(at), keys::ClockOffset(offset));
+        }
+        state
+            .calendar
+            .add_blackout(GroupTime(4000)..GroupTime(5000));
+        state.timeline.add_reports(GroupTime(2499));
+        state.timeline.flush(GroupTime(2500));
+
+        for since in [4500, 6200] {
+            page_after(&state, Cursor::since(ShardId(0), WallTime(since))).unwrap();
+        }
     }
 
     #[test]

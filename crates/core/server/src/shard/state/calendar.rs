@@ -275,6 +275,12 @@ impl Calendar {
         runs.map(|it| it.start).find(|it| !is_in_a_blackout(it))
     }
 
+    /// Where a date that the clocks never showed belongs: in the last blackout that had it, or else at their last leap over it.
+    pub fn last_passed(&self, date: WallTime) -> GroupTime {
+        let in_a_blackout = self.runs(date..WallTime(date.0.saturating_add(1))).last();
+        in_a_blackout.map_or_else(|| self.dated_before(date), |it| it.start)
+    }
+
     /// Just after the last position that is dated before `date`. Reports before it are older still,
     /// whatever their dates say, so those dated in the future hold nothing up.
     fn dated_before(&self, date: WallTime) -> GroupTime {

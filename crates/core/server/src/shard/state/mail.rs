@@ -183,6 +183,8 @@ pub enum Step {
     Overtake(#[serde(serialize_with = "since_v3::variant")] ()),
     /// Says that the offer which the letter now shows is only presumed.
     Presume(#[serde(serialize_with = "since_v4::variant")] ()),
+    /// Only has the feed tell of a pending letter again.
+    Announce(#[serde(serialize_with = "since_v5::variant")] ()),
 }
 
 /// A letter that has just changed, for the leader's feed and counters.
@@ -257,6 +259,7 @@ impl Letter {
             (Step::Overtake(()), State::Held) => {
                 (it.state, *signature, *is_overtaken) = (State::Abandoned, None, true)
             }
+            (Step::Announce(()), _) if signature.is_some() => return Some(next),
             (Step::Release, State::Held) => it.state = State::Queued,
             (Step::EraseResult, _) => it.result = None,
             _ => {}

@@ -33,6 +33,18 @@ impl LeaderView<'_> {
         *(self.sure_date).get_or_init(|| self.sure_date_since(self.start_of_last(LONGEST_LIFE)))
     }
 
+    /// Whether the clocks have passed `deadline` since `position`, which is within [`LONGEST_LIFE`] of it.
+    pub(super) fn has_passed_since(&self, deadline: WallTime, position: GroupTime) -> bool {
+        let latest_since = |from: GroupTime| {
+            let positions = from.min(self.measured_until)..self.measured_until;
+            self.state.calendar.dates_of(positions).end
+        };
+        // That is seldom so of any position, which is found out once for all of a sweep's mailboxes.
+        let latest =
+            (self.latest_date).get_or_init(|| latest_since(self.start_of_last(LONGEST_LIFE)));
+        deadline <= *latest && deadline <= latest_since(position)
+    }
+
     /// Includes the date of all that has happened within `age`, by the clocks or by running time.
     pub(super) fn dates_within(&self, age: Duration) -> Range<WallTime> {
         let shown = (self.state.calendar).dates_of(self.start_of_last(age)..self.measured_until);

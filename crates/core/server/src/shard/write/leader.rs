@@ -107,6 +107,7 @@ pub(crate) struct LeaderView<'a> {
     /// [`Self::time`], unless that follows a blackout which the calendar has yet to hear of.
     pub measured_until: GroupTime,
     pub sure_date: std::cell::OnceCell<crate::shard::state::calendar::SureDate>,
+    pub latest_date: std::cell::OnceCell<WallTime>,
     pub epochs: Epochs,
     pub headroom: Headroom,
     pub out_of_space: bool,

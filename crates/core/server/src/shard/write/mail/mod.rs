@@ -215,6 +215,15 @@ impl Leader {
                 steps.push((letter.batch, Step::End(State::Revoked)));
             }
         }
+        // A gateway that found nothing while the clocks were fast fetches again only if the feed tells it to. The calendar
+        // must know that they are right again, or each sweep would do this.
+        if let Some((letter, batch)) = self.next_letter(session, view.date)
+            && self.ledger.version >= GroupVersion::V5
+            && view.state.calendar.date_of(view.time) < batch.heading.expires
+            && view.has_passed_since(batch.heading.expires, letter.changed_at())
+        {
+            steps.push((letter.batch, Step::Announce(())));
+        }
         // Until the child has its copy, neither would count a letter that was forgotten here.
         if self.has_handed_over(session, cx) != Some(false) {
             self.forget_old_letters(session, view);
