@@ -129,7 +129,7 @@ fn tell_of_losses(runs: &mut Runs) -> Option<String> {
     Some(match (runs.losses.tell(), runs.may_lack()) {
         (0, 0) => return None,
         (lost, 0) => format!(
-            "the outbox lost {} that the group never got. Repeat the run that took them, with its --key or --resume, \
+            "the outbox lost {} that the group may never have got. Repeat the run that took them, with its --key or --resume, \
              until it exits 0; or else {by_hand} again",
             count(lost, "report")
         ),
