@@ -206,6 +206,7 @@ paths:
                   follows_loss_ms: &follows_loss { type: integer, format: int64, description: "The end of a lost span, if the read begins in the 30 days after a restore's, or has an end within 30 days of an unsafe recovery's. A query needs no such nearness while its vehicle has saved nothing since. If every clock was wrong then, some lost reports belong in the answer." }
                   unconfirmed_after_ms: { $ref: "#/components/schemas/UnconfirmedAfter" }
                   perhaps_received_later: { const: true, description: "No report was received between the dates, but some that came later were made between them, or may have been. Ask again with `made=true`." }
+                  since_came_at: { type: array, items: { type: integer, format: int64 }, description: "Present if the group's clocks stepped back across `since_ms`. It has the number of the first report after each time that the clocks ran through that date or, if they never did, leapt over it. It may be 0 for a report that follows an erasure." }
                   next: { type: integer, format: int64, description: "With `made`, the next page's `from`. The last page has none." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
                   erased: &erased { const: true, description: Present if some of the reports asked for have been erased. }
@@ -1022,6 +1023,7 @@ paths:
               properties:
                 below: { type: integer, format: int64, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
                 all: { type: boolean, description: "Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which have been lost then goes too." }
+                until_ms: { type: integer, format: int64, description: "Says that those are the reports which were received before this time, as at a handover. In any history that has been lost, or that a restore goes back to, the erasure then means what came before that time, and nothing later. It needs group version 5 and `commands_before_ms`, which may be the same. It gets 400 with `all`, and 409 if the last of those reports came later." }
                 commands_before_ms: { type: integer, format: int64, description: "The vehicle's results and held commands go too, if their `changed_ms` is less than this. A call with the same value and the same `below` is a repeat, and spares what has come since the first. Without it, they go if they are from before the first call with this `below`, so give it if the vehicle has not reported since it was last erased. Otherwise such a call gets 409 if it leaves any. The value 2 means no command, and is never taken for a repeat. After a return to snapshots, a repeat spares the other side's later reports, and any other call for all the reports takes them. A call with no value repeats any with its `below`, and so does any call if the first was made before group version 4." }
       responses: *command
 

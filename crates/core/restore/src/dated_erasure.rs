@@ -21,6 +21,12 @@ pub struct DatedErasure {
     all_before: GroupTime,
     /// It is known to have taken every report that the vehicle had.
     is_whole: bool,
+    /// As in [`directory::Asked`]. With it, nothing is guessed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    until: Option<WallTime>,
+    /// The numbers of an earlier erasure that it takes in, which that date does not bound.
+    #[serde(default)]
+    earlier_below: u64,
 }
 
 fn first_asked_at(erasure: &Erasure) -> GroupTime {
@@ -56,6 +62,12 @@ impl DatedErasure {
             date,
             all_before: erasure.asked.all_before,
             is_whole,
+            until: erasure.asked.until,
+            earlier_below: if erasure.takes_in_more() {
+                erasure.below
+            } else {
+                0
+            },
         }
     }
 
@@ -64,10 +76,15 @@ impl DatedErasure {
     }
 
     /// It never means a report that came after it by both measures. Of the others it means those with its numbers.
-    /// If the report's history had only `shared_reports` in common with the group's, and it took them all, then it was
-    /// for all of the vehicle's.
+    /// If it has no date, the report's history had only `shared_reports` in common with the group's, and it took them
+    /// all, then it was for all of the vehicle's.
     pub(crate) fn means(&self, report: Found, shared_reports: Option<u64>) -> bool {
         let came_first = report.position <= self.at || report.received <= self.date;
+        if let Some(until) = self.until {
+            return report.received < until
+                && (report.seq < self.below || report.position <= self.at)
+                || came_first && report.seq < self.earlier_below;
+        }
         let is_for_all = self.is_whole || shared_reports.is_some_and(|it| it <= self.below);
         report.position < self.all_before || came_first && (report.seq < self.below || is_for_all)
     }

@@ -35,7 +35,7 @@ pub use self::{
     dated_erasure::DatedErasure,
     found::Found,
     line::Line,
-    listed_endings::{erasures_in, take_listed_endings},
+    listed_endings::{ended_without_a_source, erasures_in, take_listed_endings},
     other_histories::{EarlierCounts, PartToRead, keep_the_present_history, sessions_to_revoke},
     records::Witnessed,
     refill::{Holding, Place, Refill, numbers_kept},
@@ -49,7 +49,6 @@ use server::{
     state::{
         Stage,
         foreign_erasure::ForeignErasure,
-        mail_erasure::MailBound,
         restore::{Erased, Restored},
     },
 };
@@ -106,9 +105,7 @@ pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clon
 fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Erased {
     let manifests = Vec::from_iter(backups.into_iter().filter_map(Backup::manifest));
     let erasures = manifests.iter().flat_map(|it| it.erasures.all());
-    erasures
-        .map(|it| (it.session, it.below, MailBound::of(it)))
-        .collect()
+    erasures.copied().collect()
 }
 
 /// Replaces the shards of a newly founded `layout`. There must be a backup. Reports may be lost up to `date`,
@@ -187,7 +184,7 @@ pub fn restore(
     foreign.retain(|it| it.asked.undated() == ForeignErasure::as_asked(it.below));
     for (id, (mut node, bucket, parent)) in nodes {
         for it in &foreign {
-            node.erase_only_reports(it.session, it.below);
+            node.erase_only_reports(it, it.below);
         }
         node.erase(&erased);
         node.revoke(revoked.iter().copied());

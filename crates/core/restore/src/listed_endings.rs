@@ -12,8 +12,9 @@ use server::{
     },
 };
 use types::{Ending, Erased};
+use wire::SessionId;
 
-use crate::{dated_erasure::dated_in, sources::Merged};
+use crate::{dated_erasure::dated_in, replay::after, sources::Merged};
 
 /// Those of a group that has run since, as its list of endings would have them, each with the position at which that group
 /// had parted from ours. A backup does not say whether one took all that its vehicle then had.
@@ -22,13 +23,28 @@ pub fn erasures_in(backup: &Backup) -> Vec<(Erased, Option<GroupTime>)> {
     let restores = state.unknown.iter().filter(|it| !it.positions.is_empty());
     let listed = |it: &directory::Erasure| {
         let session = backup.checkpoint.sessions.get(it.session).map(decode);
-        let partings = restores.clone().map(|span| span.positions.start);
+        // A lost span begins at the last entry that was kept.
+        let partings = restores.clone().map(|span| after(span.positions.start));
         (
             state.as_listed(*it, session.unwrap_or_default().position.next),
             partings.filter(|at| *at <= it.first_asked_at()).max(),
         )
     };
     dated_in(&state).map(listed).collect()
+}
+
+/// The sessions whose keys the list has ended, of shards that none of the `backups` is or precedes. Those begin empty, and
+/// would take a vehicle's first key again.
+pub fn ended_without_a_source<'a>(
+    backups: impl Iterator<Item = &'a Backup>,
+    endings: impl Iterator<Item = &'a Ending>,
+) -> Vec<SessionId> {
+    let stages = Vec::from_iter(backups.map(|it| State::at(&it.checkpoint).stage));
+    let keys = endings.map(|it| &it.key);
+    keys.filter(|it| it.revoked || it.key_serial > 0)
+        .map(|it| it.session)
+        .filter(|id| !stages.iter().any(|it| it.has_had(*id)))
+        .collect()
 }
 
 /// Nothing says which history each is of, so it is taken as a lost one's: it ends no key or report that came later.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use directory::{Erasure, Piece, Segment};
-use keys::GroupTime;
+use keys::{GroupTime, WallTime};
 use wire::{Fingerprint, SessionId};
 
 use crate::{
@@ -117,7 +117,11 @@ pub struct PartToRead {
 
 /// How many reports some sessions had before some positions. A child needs those of the positions in its ancestors.
 #[derive(Default)]
-pub struct EarlierCounts(BTreeMap<(SessionId, GroupTime), u64>);
+pub struct EarlierCounts {
+    counts: BTreeMap<(SessionId, GroupTime), u64>,
+    /// The first report that has been seen to follow the date of an erasure.
+    spared: BTreeMap<(SessionId, WallTime), u64>,
+}
 
 impl Refill {
     /// As those histories have them.
@@ -130,7 +134,10 @@ impl Refill {
     pub fn take_foreign_erasures<E>(
         &self,
         base: &mut Backup,
-        EarlierCounts(earlier): &mut EarlierCounts,
+        EarlierCounts {
+            counts: earlier,
+            spared,
+        }: &mut EarlierCounts,
         mut read: impl FnMut(PartToRead, &mut dyn FnMut(SessionId, u64, GroupTime)) -> Result<(), E>,
     ) -> Result<(), E> {
         if self.foreign_erasures.is_empty() {
@@ -139,11 +146,20 @@ impl Refill {
         let state = State::at(&base.checkpoint);
         // How many reports each session had before each position.
         let mut counts = BTreeMap::<SessionId, BTreeMap<GroupTime, Option<u64>>>::new();
+        // Where each date at which an erasure stops came for the last time.
+        let mut dates = BTreeMap::<SessionId, Vec<(WallTime, GroupTime)>>::new();
         for it in &self.foreign_erasures {
             let asked = counts.entry(it.erasure.session).or_default();
             asked.insert(it.ends_at(&state), Some(0));
             if let Reach::AllIfWholeAt(parted) = it.reach {
                 asked.insert(parted, Some(0));
+            }
+            if let Some((date, comings)) = it.erasure.asked.until.zip(it.comings(&state)) {
+                asked.insert(comings.start, Some(0));
+                let session = base.checkpoint.sessions.get(it.erasure.session).map(decode);
+                if session.is_some_and(|it| it.heard_by() >= comings.end) {
+                    (dates.entry(it.erasure.session).or_default()).push((date, comings.end));
+                }
             }
         }
         let inherited = BTreeMap::from_iter(server::inherited_at(&base.checkpoint));
@@ -162,7 +178,9 @@ impl Refill {
             let is_open =
                 |(at, count): (&GroupTime, &Option<_>)| count.is_none() && *at > positions.start;
             let open = counts.iter().filter(|(_, it)| it.iter().any(is_open));
-            for part in BTreeSet::from_iter(open.map(|(id, _)| Piece::of(*id))) {
+            let later = (dates.iter()).filter(|(_, it)| it.iter().any(|it| it.1 < positions.end));
+            let wanted = open.map(|it| it.0).chain(later.map(|it| it.0));
+            for part in BTreeSet::from_iter(wanted.map(|id| Piece::of(*id))) {
                 let positions = positions.clone();
                 read(
                     PartToRead {
@@ -174,6 +192,11 @@ impl Refill {
                         let asked = counts.get_mut(&session).into_iter().flatten();
                         for (_, count) in asked.filter(|(at, _)| position < **at) {
                             *count = (*count).max(Some(seq + 1));
+                        }
+                        let dates = dates.get(&session).into_iter().flatten();
+                        for &(date, _) in dates.filter(|it| it.1 <= position) {
+                            let first = spared.entry((session, date)).or_insert(seq);
+                            *first = seq.min(*first);
                         }
                     },
                 )?;
@@ -197,6 +220,13 @@ impl Refill {
             let most = match it.reach {
                 Reach::All => u64::MAX,
                 Reach::AllIfWholeAt(parted) if below >= count_at(parted) => u64::MAX,
+                // Its numbers settle what the dates leave open, as where a report is missing or the clocks have stepped.
+                Reach::Until(date) => {
+                    let later = spared.get(&(session, date));
+                    let later = later.filter(|_| !it.erasure.takes_in_more());
+                    let dated = it.comings(&state).map_or(0, |it| count_at(it.start));
+                    dated.max(later.map_or(below, |it| below.min(*it)))
+                }
                 _ => below,
             };
             restored.erase_as(it, count_at(it.ends_at(&state)).min(most));

@@ -94,6 +94,9 @@ pub struct Page {
     /// No report was received between the dates, but some that came later were made between them, or may have been.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub perhaps_received_later: bool,
+    /// If the group's clocks stepped back across `since_ms`, the number of the first report after each time that it came.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub since_came_at: Vec<u64>,
     /// With [`ReportsQuery::made`], which leaves gaps: the next page's `from`, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<u64>,
@@ -139,6 +142,7 @@ impl From<types::Page> for Page {
             follows_loss: None,
             unconfirmed_after: page.unconfirmed_after,
             perhaps_received_later: false,
+            since_came_at: Vec::new(),
             next: None,
         }
     }
@@ -326,6 +330,10 @@ pub struct Erase {
     /// they are from before these reports were first erased. It needs group version 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commands_before_ms: Option<WallTime>,
+    /// Says that those are the reports which were received before this date. In any other history it then means what came
+    /// before that, and nothing later. It needs group version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_ms: Option<WallTime>,
 }
 
 /// Part of an operator's list of endings.

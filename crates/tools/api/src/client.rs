@@ -524,6 +524,7 @@ impl Client {
                 below,
                 all,
                 commands_before_ms,
+                until_ms: None,
             },
         )
     }
@@ -954,6 +955,7 @@ mod tests {
             follows_loss: None,
             unconfirmed_after: None,
             perhaps_received_later: false,
+            since_came_at: Vec::new(),
             next: None,
         }
     }

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use api::{Client, Ending, Erased, KeyRecord, Refusal, ReportsQuery, WallTime};
-use directory::{Erasure, LogId};
+use directory::{Erasure, GroupVersion, LogId};
 use keys::GroupTime;
 use wire::SessionId;
 
@@ -96,14 +96,19 @@ fn erase(
         false => count_before_the_loss(group, session, meant, (date, erasure.first_asked_at()))?,
     };
     let has_a_date = erasure.mail_before > Erasure::NO_MAIL_ANEW;
+    let mail_before = if has_a_date {
+        erasure.mail_before
+    } else {
+        date
+    };
+    let until = erasure.asked.until;
+    let may_say_so = below <= erasure.asked.below
+        && group.ask(Client::directory)?.group_version >= GroupVersion::V5;
     let erase = api::Erase {
         below,
         all: false,
-        commands_before_ms: Some(if has_a_date {
-            erasure.mail_before
-        } else {
-            date
-        }),
+        commands_before_ms: until.or(Some(mail_before)),
+        until_ms: until.filter(|_| may_say_so),
     };
     group.finish(|server| changes.call(server, session, |it| it.erase_as(session, &erase)))?;
     Ok(below.saturating_sub(summary.erased))

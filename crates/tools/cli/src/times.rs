@@ -32,15 +32,30 @@ pub fn moment(text: &str) -> anyhow::Result<WallTime> {
     Ok(WallTime::from_unix(now.saturating_sub(ago)))
 }
 
-/// A [`moment`] that has passed, so that it can be turned into a sequence number.
-pub fn past(text: &str) -> anyhow::Result<WallTime> {
+/// A [`moment`] that has passed, so that it can be turned into a sequence number. Only the group's clocks can settle it.
+#[derive(Clone, Copy, Debug)]
+pub enum Past {
+    At(WallTime),
+    Ago(Duration),
+}
+
+impl Past {
+    pub fn counted_from(self, now: WallTime) -> WallTime {
+        match self {
+            Self::At(time) => time,
+            Self::Ago(span) => WallTime::from_unix(now.since(WallTime(0)).saturating_sub(span)),
+        }
+    }
+}
+
+pub fn past(text: &str) -> anyhow::Result<Past> {
     let time = moment(text)?;
     ensure!(
         time <= now(),
         "that time is still to come; run this once it has passed"
     );
     ensure!(time.0 >= PLAUSIBLE_MS.start, "that is too long ago");
-    Ok(time)
+    Ok(span(text).map_or(Past::At(time), Past::Ago))
 }
 
 /// An RFC 3339 time that is still to come, or a span from now. Certificates count in whole seconds.

@@ -154,11 +154,12 @@ impl Manifest {
     }
 
     /// Whether to erase these reports would add anything. After a cut it may though `below` does not, since the lost
-    /// history's objects may have reports that this one never counted.
+    /// history's objects may have reports that this one never counted. So it may after an erasure that stopped at a date.
     pub fn would_erase(&self, session: SessionId, below: u64, asked: &Asked) -> bool {
         let known = &self.erasures.all()[..self.erasures.count_through(session) as usize];
         let includes_it = |it: &Erasure| it.session == session && it.asked.includes(asked);
+        let goes_further = known.last().is_some_and(|it| it.is_exceeded_by(asked));
         below > self.erasures.below(session)
-            || !self.cuts.is_empty() && !known.iter().rev().any(includes_it)
+            || (goes_further || !self.cuts.is_empty()) && !known.iter().rev().any(includes_it)
     }
 }

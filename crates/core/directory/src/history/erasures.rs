@@ -59,6 +59,17 @@ impl Erasure {
         }
     }
 
+    /// Whether `below` comes from an earlier erasure, which went further. [`Asked::until`] then does not bound those numbers.
+    pub fn takes_in_more(&self) -> bool {
+        self.below > self.asked.below
+    }
+
+    /// Whether it stopped at a date, and `other` may go beyond that in another history, though it has no more numbers.
+    pub fn is_exceeded_by(&self, other: &Asked) -> bool {
+        let is_later = |ours| other.until.is_none_or(|theirs| theirs > ours);
+        self.asked.until.is_some_and(is_later) && other.below >= self.asked.below
+    }
+
     pub fn is_of_mail(&self) -> bool {
         self.mail_before > WallTime(0)
     }
@@ -90,6 +101,14 @@ pub struct Asked {
         skip_serializing_if = "crate::since_v4::is_left_out"
     )]
     pub dated: Option<WallTime>,
+    /// If it was for what came before a date, as at a handover. In another history it then means that, and nothing later,
+    /// whatever the numbers. Before group version 5 no shard recorded it.
+    #[serde(
+        default,
+        with = "crate::since_v5",
+        skip_serializing_if = "crate::since_v5::is_left_out"
+    )]
+    pub until: Option<WallTime>,
 }
 
 /// Which reports of other histories an erasure is for.
@@ -101,6 +120,19 @@ pub enum ErasureScope {
     All,
     /// Those that it was for when it was first asked for.
     Repeated(Asked),
+    /// Those that were received before this date.
+    Until(#[serde(serialize_with = "crate::since_v5::variant")] WallTime),
+}
+
+impl ErasureScope {
+    /// As in [`Asked::until`].
+    pub fn until(self) -> Option<WallTime> {
+        match self {
+            Self::Until(date) => Some(date),
+            Self::Repeated(asked) => asked.until,
+            Self::Numbered | Self::All => None,
+        }
+    }
 }
 
 impl Asked {
@@ -115,11 +147,12 @@ impl Asked {
         self.below == below && has_its_date && dated != Erasure::NO_MAIL_ANEW
     }
 
-    /// Without the name of its call, which says nothing of the reports that it means.
+    /// With only the fields that the first group version had.
     #[must_use]
     pub fn undated(self) -> Self {
         Self {
             dated: None,
+            until: None,
             ..self
         }
     }
@@ -131,7 +164,15 @@ impl Asked {
 
     /// Whether it meant a report that a lost history saved at `position`. If it was asked for since the `last_cut`, then
     /// all such reports came before it, and that history's clocks do not matter.
-    pub fn means(&self, seq: u64, position: GroupTime, last_cut: Option<GroupTime>) -> bool {
+    pub fn means(
+        &self,
+        seq: u64,
+        (position, received): (GroupTime, WallTime),
+        last_cut: Option<GroupTime>,
+    ) -> bool {
+        if let Some(until) = self.until {
+            return received < until && (seq < self.below || position <= self.at);
+        }
         last_cut == Some(self.all_before)
             || position < self.all_before
             || seq < self.below && position <= self.at
@@ -140,9 +181,17 @@ impl Asked {
     /// Whether it means every report that `other` does.
     pub fn includes(&self, other: &Self) -> bool {
         let [is_all, other_is_all] = [self, other].map(|it| it.all_before > GroupTime(0));
+        let has_its_dates = match (self.until, other.until) {
+            (Some(ours), Some(theirs)) => ours >= theirs,
+            // A voucher drops the date.
+            (Some(_), None) => self.undated() == other.undated(),
+            (None, theirs) => theirs.is_none(),
+        };
         match self.stretch.cmp(&other.stretch) {
             Ordering::Less => false,
-            Ordering::Equal => self.below >= other.below && (is_all || !other_is_all),
+            Ordering::Equal => {
+                self.below >= other.below && (is_all || !other_is_all && has_its_dates)
+            }
             // A rehearsal ranks later than the real group, but runs beside it.
             Ordering::Greater => is_all && other.at < self.all_before,
         }
@@ -299,6 +348,10 @@ impl Erasures {
                 ..
             } = erasure;
             if erasure.below > self.below(session)
+                || self
+                    .of(session)
+                    .last()
+                    .is_some_and(|it| it.is_exceeded_by(&asked))
                 || erasure.is_of_mail()
                     && self
                         .first_of_mail(session, asked.below, mail_before)
@@ -317,9 +370,16 @@ impl Erasures {
     /// For a new group, which counts its stretches afresh, and has no lost history in its store.
     pub(super) fn forget_stretches(&mut self) {
         for erasure in &mut Arc::make_mut(&mut self.list).all {
+            let Asked {
+                below,
+                dated,
+                until,
+                ..
+            } = erasure.asked;
             erasure.asked = Asked {
-                below: erasure.below,
-                dated: erasure.asked.dated,
+                below: until.map_or(erasure.below, |_| below),
+                dated,
+                until,
                 ..Asked::default()
             };
         }
@@ -571,6 +631,49 @@ mod tests {
         assert_eq!(flushes(later.term << 8), [0u64; 0]);
     }
 
+    fn until(date: Option<u64>, at: u64) -> Asked {
+        Asked {
+            below: 5,
+            at: GroupTime(at),
+            until: date.map(WallTime),
+            ..Asked::default()
+        }
+    }
+
+    /// Bug 4244.
+    #[test]
+    fn an_erasure_with_a_date_goes_by_that_in_a_lost_history() {
+        let means = |seq, position, received| {
+            until(Some(50), 100).means(seq, (GroupTime(position), WallTime(received)), None)
+        };
+        assert!(means(9, 49, 49) && !means(2, 50, 50));
+        // Slow clocks have dated these, which came after the erasure.
+        assert!(means(2, 101, 49) && !means(9, 101, 49));
+    }
+
+    #[test]
+    fn an_erasure_that_goes_beyond_an_earlier_ones_date_is_new_though_it_has_no_more_numbers() {
+        let (mut manifest, session) = (Manifest::default(), SessionId(1));
+        let mut is_new = |asked: Asked| {
+            let is_new = manifest.would_erase(session, 5, &asked);
+            if is_new {
+                manifest.erasures.add(Erasure {
+                    session,
+                    below: 5,
+                    flushes: 0,
+                    at: asked.at,
+                    asked,
+                    mail_before: WallTime(0),
+                });
+            }
+            is_new
+        };
+        let dates = [Some(50), Some(50), Some(40), Some(60), None, None, Some(70)];
+        let news =
+            Vec::from_iter((dates.into_iter().zip(100..)).map(|(it, at)| is_new(until(it, at))));
+        assert_eq!(news, [true, false, false, true, true, false, false]);
+    }
+
     #[test]
     fn a_salvage_that_a_purge_has_overtaken_is_not_listed() {
         let (mut ours, _) = survivors_and_backup(0);
@@ -607,7 +710,7 @@ mod tests {
             below: 2,
             at: GroupTime(at),
             all_before: GroupTime(all_before),
-            dated: None,
+            ..Asked::default()
         };
         let rehearsed = asked(1, 10, 30);
         let included = [5, 20, 40].map(|at| rehearsed.includes(&asked(0, 0, at)));

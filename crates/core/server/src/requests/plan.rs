@@ -229,6 +229,11 @@ fn plan_as_listed(
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
         Request::ClearAlarms(Some(session)) => to_shard(session, Call::ClearAlarms(Some(session))),
         Request::ClearAlarms(None) => to_open_shards(Call::ClearAlarms(None)),
+        Request::Erase { scope, .. }
+            if GroupVersion::needed_by(&scope) > gossip.directory().group_version() =>
+        {
+            Err(Refusal::NotFinalised)
+        }
         Request::Erase {
             session,
             below,

@@ -22,6 +22,8 @@ pub struct DatedRun {
     last_coming: GroupTime,
     /// [`Page::kept_from`] and [`Page::erased`], if the dates also came before the run, among reports that have gone.
     gone: Option<(u64, bool)>,
+    /// The first report from the start of each time that the dates came.
+    firsts: Vec<u64>,
 }
 
 impl DatedRun {
@@ -32,18 +34,8 @@ impl DatedRun {
         dates: Range<WallTime>,
         from: u64,
     ) -> Result<Self, Failure> {
-        let mut runs = VecDeque::<Span>::new();
-        loop {
-            let after = runs.back().map_or(GroupTime(0), |run| run.until);
-            let run = next_run(caller, session, &dates, after).await?;
-            let is_none = run.from >= run.until;
-            if !is_none || runs.is_empty() {
-                runs.push_back(run);
-            }
-            if is_none {
-                break;
-            }
-        }
+        let mut runs = all_runs(caller, session, &dates).await?;
+        let firsts = Vec::from_iter(runs.iter().map(|it| it.first));
         // A run whose reports may have gone is not empty, since the caller must be told so.
         let is_empty = |it: Page| it.kept_from.is_none() && it.reports.is_empty();
         let (count, latest) = (runs.len(), runs[runs.len() - 1]);
@@ -76,6 +68,20 @@ impl DatedRun {
             dates,
             last_coming: last.from,
             gone,
+            firsts,
+        })
+    }
+
+    /// See [`api::Page::since_came_at`].
+    pub async fn since_came_at(&self, caller: &Caller) -> Result<Vec<u64>, Failure> {
+        let since = self.dates.start;
+        if self.firsts.len() < 2 || since == WallTime(0) {
+            return Ok(Vec::new());
+        }
+        let runs = all_runs(caller, self.session, &(since..WallTime(since.0 + 1))).await?;
+        Ok(match runs[0].from < runs[0].until {
+            true => runs.iter().map(|it| it.first).collect(),
+            false => self.firsts.clone(),
         })
     }
 
@@ -169,6 +175,26 @@ fn report_from(session: SessionId, seq: u64) -> Query {
     }
 }
 
+/// If the dates never came, there is one, which is empty.
+async fn all_runs(
+    caller: &Caller,
+    session: SessionId,
+    dates: &Range<WallTime>,
+) -> Result<VecDeque<Span>, Failure> {
+    let mut runs = VecDeque::<Span>::new();
+    loop {
+        let after = runs.back().map_or(GroupTime(0), |run| run.until);
+        let run = next_run(caller, session, dates, after).await?;
+        let is_none = run.from >= run.until;
+        if !is_none || runs.is_empty() {
+            runs.push_back(run);
+        }
+        if is_none {
+            return Ok(runs);
+        }
+    }
+}
+
 async fn next_run(
     caller: &Caller,
     session: SessionId,
@@ -197,6 +223,7 @@ async fn first_of(
         dates: dates.clone(),
         last_coming: run.from,
         gone: None,
+        firsts: Vec::new(),
     };
     let mut page = alone
         .read(caller, report_from(session, run.first), 0)

@@ -99,7 +99,12 @@ pub async fn of_session(
         None => false,
     };
     if !is_stream {
+        let since_came_at = match &pages.run {
+            Some(run) => run.since_came_at(&pages.caller).await?,
+            None => Vec::new(),
+        };
         return Ok(Json(Page {
+            since_came_at,
             follows_loss,
             perhaps_received_later,
             ..first

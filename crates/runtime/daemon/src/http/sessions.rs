@@ -157,9 +157,13 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         return Err(Failure::new(StatusCode::CONFLICT, why));
     }
     let mail_before = erase.commands_before_ms.unwrap_or_default();
-    let scope = match erase.all || below == saved {
-        true => directory::ErasureScope::All,
-        false => directory::ErasureScope::Numbered,
+    let scope = match erase.until_ms {
+        Some(until) => {
+            check_date_of(&erase, until, &api, session).await?;
+            directory::ErasureScope::Until(until)
+        }
+        None if erase.all || below == saved => directory::ErasureScope::All,
+        None => directory::ErasureScope::Numbered,
     };
     let request = Request::Erase {
         session,
@@ -180,6 +184,38 @@ pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>
         }
     }
     confirmation::carry_out(api, session, request).await
+}
+
+/// A restore goes by that date, and would bring back whatever the erasure took from after it.
+async fn check_date_of(
+    erase: &Erase,
+    until: api::WallTime,
+    caller: &Caller,
+    session: SessionId,
+) -> Result<(), Failure> {
+    if erase.all || erase.commands_before_ms.is_none_or(|it| it > until) {
+        let why =
+            "with `until_ms`, leave out `all`, and give a `commands_before_ms` that is no later";
+        return Err(Failure::new(StatusCode::BAD_REQUEST, why));
+    }
+    let Some(last) = erase.below.checked_sub(1) else {
+        return Ok(());
+    };
+    let query = Query::Reports {
+        session,
+        start: api::Start::From(last),
+        limit: 1,
+    };
+    let reports = match caller.try_ask(Request::Query(query)).await? {
+        Ok(server::Page { reports, .. }) => reports,
+        // An erasure must not wait for history to be mended.
+        Err(_) => Vec::new(),
+    };
+    if (reports.iter()).any(|it| it.seq == last && it.received >= until) {
+        let why = format!("report {last} was not received before `until_ms`");
+        return Err(Failure::new(StatusCode::CONFLICT, why));
+    }
+    Ok(())
 }
 
 /// Those that have results, or are held.

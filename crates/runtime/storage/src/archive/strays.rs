@@ -574,7 +574,8 @@ impl Stray {
             let erases = |it: &Erasure| match self.is_own {
                 true => report.seq < it.below,
                 false => {
-                    (it.asked).means(report.seq, GroupTime(report.position_ms), cut_at)
+                    let saved = (GroupTime(report.position_ms), WallTime(report.received_ms));
+                    (it.asked).means(report.seq, saved, cut_at)
                         || ended_in.is_some_and(|stretch| it.asked.means_all_from(stretch))
                 }
             };

@@ -44,7 +44,9 @@ pub struct Erase {
     #[arg(long, value_name = "FILE", conflicts_with = "name")]
     vehicles: Option<PathBuf>,
     /// Erase only the reports received before this time, like 2027-01-04T16:00:00Z, or this long ago, like 7days
-    #[arg(long, value_name = "WHEN", value_parser = times::past)]
+    #[arg(long = "until", id = "until", value_name = "WHEN", value_parser = times::past)]
+    given_until: Option<times::Past>,
+    #[arg(skip)]
     until: Option<WallTime>,
     /// Destroy the bytes now, and wait until they are gone, or fail and say where they may be. That writes the history of its shard again
     // It destroys the bytes without the wait of up to 30 days. The gain was not measured. Off by default, since each
@@ -59,9 +61,12 @@ pub struct Erase {
 }
 
 impl Erase {
-    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+    pub fn run(mut self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let directory = group.latest_directory()?;
+        if let Some(given) = self.given_until {
+            self.until = Some(handover::date_of(&mut group, given)?);
+        }
         // A group that is founded from the archive numbers its servers after the former group's.
         if !group
             .ask(Client::directory)?
@@ -131,9 +136,10 @@ impl Erase {
         let which = self.which_reports();
         let mut harms = Vec::new();
         if may_have_uncounted {
+            let dated = (doomed.call.until_ms).map_or(String::new(), |_| format!(" from{which}"));
             harms.push(format!(
-                "This destroys any reports of {name} (session {session}) that a restore or an unsafe recovery has left \
-                 in the archive, for good. It has no others that are not erased already."
+                "This destroys any reports of {name} (session {session}){dated} that a restore or an unsafe recovery has \
+                 left in the archive, for good. It has no others{dated} that are not erased already."
             ));
         } else if count > 0 {
             harms.push(format!(
@@ -272,13 +278,15 @@ impl Erase {
         &self,
         doomed: impl IntoIterator<Item = &'a Doomed>,
     ) -> Option<String> {
-        let mut doomed = doomed.into_iter();
-        let is_news = (self.until.is_some() || self.vehicles.is_some())
-            && doomed.any(|it| it.reaches_lost_histories);
-        is_news.then(|| {
-            "Where that is all of a vehicle's reports, it also destroys any that a restore or an unsafe recovery has left \
-             in the archive, whatever their dates."
-                .into()
+        let first = doomed.into_iter().find(|it| it.reaches_lost_histories)?;
+        let is_news = self.until.is_some() || self.vehicles.is_some();
+        is_news.then(|| match first.call.until_ms {
+            Some(_) => "It also destroys any from before that time that a restore or an unsafe recovery has left in the \
+                        archive."
+                .into(),
+            None => "Where that is all of a vehicle's reports, it also destroys any that a restore or an unsafe recovery has \
+                     left in the archive, whatever their dates."
+                .into(),
         })
     }
 
@@ -331,6 +339,7 @@ impl Erase {
             below,
             all: true,
             commands_before_ms: None,
+            until_ms: None,
         };
         let changes = self.hide(group, session, &erase)?;
         println!("erased whatever was left of the reports of {name}");
@@ -353,6 +362,7 @@ impl Erase {
             below: 0,
             all: true,
             commands_before_ms: None,
+            until_ms: None,
         };
         purge(group, |server| server.erase_as(session, &erase)).map_err(|error| {
             match error.downcast_ref() {
@@ -381,7 +391,7 @@ struct Doomed {
     /// Of its reports that are not erased already.
     count: u64,
     mail: Mail,
-    /// The group takes an erasure of every report to mean those of other histories too.
+    /// The group takes an erasure of every report to mean those of other histories too, and one with a date likewise.
     reaches_lost_histories: bool,
 }
 
@@ -395,16 +405,19 @@ impl Doomed {
         let below = until.map(|it| handover::first_report_since(group, session, it));
         let below = below.transpose()?.unwrap_or(summary.reports);
         let mail = Mail::of(group, session, until, directory.group_version)?;
+        let until_ms = until.filter(|_| directory.group_version >= GroupVersion::V5);
         Ok(Self {
             session,
             call: api::Erase {
                 below,
                 all: until.is_none(),
                 commands_before_ms: mail.before,
+                until_ms,
             },
             count: below.saturating_sub(summary.erased),
             mail,
-            reaches_lost_histories: below >= summary.reports && directory.has_lost_a_history(),
+            reaches_lost_histories: (below >= summary.reports || until_ms.is_some())
+                && directory.has_lost_a_history(),
         })
     }
 }

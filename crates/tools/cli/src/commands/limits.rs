@@ -33,7 +33,7 @@ pub struct LimitFlags {
     vehicles: Option<PathBuf>,
     /// Let a reader reach only what those vehicles, at most 2,500, have delivered since this time, like 2027-01-04T16:00:00Z
     #[arg(long, value_name = "WHEN", value_parser = times::past, requires = "vehicles")]
-    since: Option<WallTime>,
+    since: Option<times::Past>,
     /// How many trackers a workshop may replace in any 24 hours [default: 20]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     replacements_a_day: Option<u32>,
@@ -146,7 +146,7 @@ impl LimitFlags {
         };
         let most = (self.since).map_or(Scope::MAX_VEHICLES, |_| Scope::MAX_DATED_VEHICLES);
         let sessions = read_sessions((file, most), paths, group.as_deref_mut())?;
-        let Some(date) = self.since else {
+        let Some(since) = self.since else {
             return Ok(Scope::new(limits, Some(sessions)));
         };
         let group = group.context(
@@ -157,6 +157,7 @@ impl LimitFlags {
             group.latest_directory()?.group_version >= GroupVersion::V4,
             Refusal::NotFinalised
         );
+        let date = handover::date_of(group, since)?;
         let firsts = at_once(group, &Vec::from_iter(sessions), |group, &session| {
             Ok((session, handover::first_report_since(group, session, date)?))
         })?;

@@ -1,6 +1,8 @@
 //! An erasure that another history of a shard made. Since they parted, the two have given the same numbers to different
 //! reports, so it goes by its date.
 
+use std::ops::Range;
+
 use directory::{Asked, Cut, Erasure, GroupVersion};
 use keys::{GroupTime, WallTime};
 use types::{Erased, mail};
@@ -37,6 +39,8 @@ pub enum Reach {
     All,
     /// It does if it took all that the two had when they parted, at this position.
     AllIfWholeAt(GroupTime),
+    /// It means those that were received before this date, and no later one. The others are guesses, for want of that.
+    Until(WallTime),
 }
 
 impl State {
@@ -46,6 +50,7 @@ impl State {
             erasure,
             date: self.calendar.date_of(erasure.first_asked_at()),
             is_whole: erasure.below >= reports
+                && erasure.asked.until.is_none()
                 && self.stage.accepts(erasure.session)
                 && !self.manifest.erasures.has_first_call_of(&erasure),
         }
@@ -60,7 +65,7 @@ impl State {
 }
 
 impl ForeignErasure {
-    /// `None` if `ours` has made or repeated it.
+    /// `None` if `ours` has made or repeated it. `reach` is for one that recorded no date.
     pub fn new(erasure: Erasure, date: WallTime, reach: Reach, ours: &State) -> Option<Self> {
         let is_it = |it: &Erasure| {
             it.asked == erasure.asked
@@ -69,11 +74,11 @@ impl ForeignErasure {
         };
         (!ours.manifest.erasures.of(erasure.session).any(is_it)).then_some(Self {
             erasure,
-            below: erasure.below,
+            below: (erasure.below).max(erasure.asked.until.map_or(0, |_| erasure.asked.below)),
             before: WallTime(date.0.saturating_add(1)),
             lost_at: GroupTime(u64::MAX),
             shared_until: erasure.at,
-            reach,
+            reach: erasure.asked.until.map_or(reach, Reach::Until),
             ended_letters: Vec::new(),
             shared_mail: MailBound::of(&erasure),
             mail_parted_at: GroupTime(u64::MAX),
@@ -153,7 +158,7 @@ impl ForeignErasure {
                 mail_parted_at: blackout.unwrap_or(new.mail_parted_at),
                 untouched_letters: there.filter(is_untouched).map(|it| it.batch).collect(),
                 ended_letters: letters.filter(is_ended_there).map(|it| it.batch).collect(),
-                below: it.below.max(if goes_on { it.asked.below } else { 0 }),
+                below: new.below.max(if goes_on { it.asked.below } else { 0 }),
                 lost_at,
                 shared_until,
                 ..new
@@ -176,9 +181,23 @@ impl ForeignErasure {
         (ours.calendar.first_dated(self.before, self.shared_until)).min(self.lost_at)
     }
 
+    /// For one that stops at a date: the positions in `ours` from that date's first coming to its last. They are the same
+    /// unless the clocks stepped back across it.
+    pub fn comings(&self, ours: &State) -> Option<Range<GroupTime>> {
+        let Reach::Until(date) = self.reach else {
+            return None;
+        };
+        let first = ours.calendar.first_dated(date, GroupTime(0));
+        let last = ours.calendar.dated_within(WallTime(0)..date).end;
+        Some(first.min(self.ends_at(ours))..last.max(first))
+    }
+
     /// Whether this, a child's, is of the same request as an `ancestors`, and knows how far that reaches.
     pub fn says_more_than(&self, ancestors: &Self) -> bool {
-        let request = |it: &Self| (it.erasure.session, it.erasure.asked.below);
+        let request = |it: &Self| {
+            let Asked { below, until, .. } = it.erasure.asked;
+            (it.erasure.session, below, until)
+        };
         request(self) == request(ancestors) && self.reach != Reach::OnlyItsNumbers
     }
 
@@ -205,8 +224,11 @@ impl ForeignErasure {
         let only_ours = Vec::from_iter(letters.filter(is_only_ours).map(|it| it.batch));
         ours.erase_mail_except(session, self.shared_mail, &only_ours);
 
-        let asked =
-            Some(self.erasure.mail_before).filter(|it| it.0 > 1 && self.reach != Reach::All);
+        let asked = match self.reach {
+            Reach::Until(date) => Some(date),
+            Reach::All => None,
+            _ => Some(self.erasure.mail_before).filter(|it| it.0 > 1),
+        };
         let by_date = MailBound {
             before: asked.map_or(self.before, |it| it.min(self.before)),
             until: self.lost_at,

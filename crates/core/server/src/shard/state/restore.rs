@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use directory::{
-    Bucket, Child, ClockSteps, Directory, GivenUp, Lack, LogPosition, ManifestChange, Milestone,
-    Object, Piece, Pieces, REPLICAS, Segment, SegmentId, ServerId,
+    Asked, Bucket, Child, ClockSteps, Directory, Erasure, GivenUp, GroupVersion, Lack, LogPosition,
+    ManifestChange, Milestone, Object, Piece, Pieces, REPLICAS, Segment, SegmentId, ServerId,
 };
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
@@ -30,24 +30,22 @@ use super::{
 };
 use crate::Flush;
 
-/// The furthest that any of some erasures goes in each session's reports, and how far each goes in its mail.
+/// Some erasures of one history, by session.
 #[derive(Clone)]
 pub struct Erased {
-    bounds: BTreeMap<SessionId, (u64, Vec<MailBound>)>,
+    all: BTreeMap<SessionId, Vec<Erasure>>,
     /// They are in entries that the state has taken, so it may have mail from after them.
     are_in_its_log: bool,
 }
 
-impl FromIterator<(SessionId, u64, MailBound)> for Erased {
-    fn from_iter<I: IntoIterator<Item = (SessionId, u64, MailBound)>>(erasures: I) -> Self {
-        let mut all = BTreeMap::<_, (u64, Vec<_>)>::new();
-        for (session, below, mail) in erasures {
-            let known = all.entry(session).or_default();
-            known.0 = below.max(known.0);
-            known.1.push(mail);
+impl FromIterator<Erasure> for Erased {
+    fn from_iter<I: IntoIterator<Item = Erasure>>(erasures: I) -> Self {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for erasure in erasures {
+            all.entry(erasure.session).or_default().push(erasure);
         }
         Self {
-            bounds: all,
+            all,
             are_in_its_log: false,
         }
     }
@@ -178,30 +176,31 @@ impl Restored {
         self.erasures_taken.push(erased.clone());
         let known = self.state.manifest.erasures.count();
         for (session, position) in super::positions_at(&self.checkpoint) {
-            let Some(&(below, ref mail)) = erased.bounds.get(&session) else {
+            let Some(erasures) = erased.all.get(&session) else {
                 continue;
             };
-            let below = position.next.min(below);
+            let had = self.state.manifest.erasures.below(session);
+            let new = (erasures.iter()).filter(|it| position.next.min(it.below) > had);
             // The new group's logs and backups never have this mail, so it needs no purge.
-            if below > self.state.manifest.erasures.below(session) {
-                self.state
-                    .erase(session, below, Default::default(), WallTime(0));
-                let last = mail
-                    .iter()
-                    .map(|it| it.until)
-                    .max()
-                    .filter(|_| erased.are_in_its_log);
-                let until = last.unwrap_or(MailBound::ALL.until);
-                self.state.erase_mail(
-                    session,
-                    MailBound {
-                        until,
-                        ..MailBound::ALL
-                    },
-                );
+            if let Some(below) = new.clone().map(|it| position.next.min(it.below)).max() {
+                let dates = new.map(|it| it.asked.until.unwrap_or(MailBound::ALL.before));
+                let before = dates.fold(WallTime(0), Ord::max);
+                let asked =
+                    match self.recordable(Some(before).filter(|it| *it < MailBound::ALL.before)) {
+                        None => Asked::default(),
+                        until => Asked {
+                            until,
+                            ..ForeignErasure::as_asked(below)
+                        },
+                    };
+                self.state.erase(session, below, asked, WallTime(0));
+                let last = erasures.iter().map(|it| it.at).max();
+                let until =
+                    (last.filter(|_| erased.are_in_its_log)).unwrap_or(MailBound::ALL.until);
+                self.state.erase_mail(session, MailBound { before, until });
             }
-            for &bound in mail {
-                self.state.erase_mail(session, bound);
+            for erasure in erasures {
+                self.state.erase_mail(session, MailBound::of(erasure));
             }
         }
         if self.state.manifest.erasures.count() > known {
@@ -211,17 +210,32 @@ impl Restored {
 
     /// `below` is in its own numbers.
     pub fn erase_as(&mut self, foreign: &ForeignErasure, below: u64) {
-        self.erase_only_reports(foreign.erasure.session, below);
+        self.erase_only_reports(&foreign.erasure, below);
         foreign.erase_mail(&mut self.state);
     }
 
-    pub fn erase_only_reports(&mut self, session: SessionId, below: u64) {
+    /// Likewise.
+    pub fn erase_only_reports(&mut self, erasure: &Erasure, below: u64) {
+        let session = erasure.session;
         let row = self.checkpoint.sessions.get(session);
         let below = below.min(row.map_or(0, |it| session_snapshot::decode(it).position.next));
         if below > self.state.manifest.erasures.below(session) {
-            (self.state).erase(session, below, ForeignErasure::as_asked(below), WallTime(0));
+            let until = self.recordable(erasure.asked.until);
+            let asked = Asked {
+                until,
+                ..ForeignErasure::as_asked(match until {
+                    Some(_) if erasure.takes_in_more() => below.min(erasure.asked.below),
+                    _ => below,
+                })
+            };
+            (self.state).erase(session, below, asked, WallTime(0));
             Arc::make_mut(&mut self.state.manifest).begin_purge();
         }
+    }
+
+    /// An erasure's date goes with it, for the next restore.
+    fn recordable(&self, until: Option<WallTime>) -> Option<WallTime> {
+        until.filter(|_| self.state.ledger.version >= GroupVersion::V5)
     }
 
     /// Those of `sessions` that are its own.
@@ -278,12 +292,7 @@ impl Restored {
                     .filter(|it| stage.has_had(it.erasure.session)),
             );
         } else {
-            let erasures = other.manifest.erasures.all().iter();
-            self.erase(
-                &erasures
-                    .map(|it| (it.session, it.below, MailBound::of(it)))
-                    .collect(),
-            );
+            self.erase(&other.manifest.erasures.all().iter().copied().collect());
         }
         for record in (other.ledger.workshops.all().iter()).filter(|it| stage.has_had(it.session)) {
             Arc::make_mut(&mut self.state.ledger.workshops).record(record);
@@ -370,8 +379,8 @@ impl Restored {
                     below,
                     asked,
                     mail_before,
-                }) if until <= self.state.time && self.state.line_ends_after(until).is_none() => {
-                    let erasure = directory::Erasure {
+                }) => {
+                    let erasure = Erasure {
                         session,
                         below,
                         flushes: 0,
@@ -379,6 +388,10 @@ impl Restored {
                         asked,
                         mail_before,
                     };
+                    if until > self.state.time || self.state.line_ends_after(until).is_some() {
+                        erased.push(erasure);
+                        continue;
+                    }
                     let (date, reach) = (offset.date_at(until), Reach::OnlyItsNumbers);
                     (self.foreign_erasures).extend(ForeignErasure::new(
                         erasure,
@@ -387,12 +400,6 @@ impl Restored {
                         &self.state,
                     ));
                 }
-                Record::Command(super::Command::Erase {
-                    session,
-                    below,
-                    mail_before: before,
-                    ..
-                }) => erased.push((session, below, MailBound { before, until })),
                 _ => {}
             }
         }

@@ -14,7 +14,7 @@ use crate::{
     context::{Context, LEASE},
     messages::{Call, Reply},
     shard::state::endings::{Owed, Witness},
-    shard::state::{Command, Stage, entry::Record, mail_erasure::MailBound},
+    shard::state::{Command, Stage, entry::Record},
 };
 
 impl Leader {
@@ -73,6 +73,9 @@ impl Leader {
             }
             Call::Mail(ref request) => return self.serve_mail(request, view, cx),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
+            Call::Erase { scope, .. } if GroupVersion::needed_by(&scope) > self.ledger.version => {
+                return None;
+            }
             Call::Erase {
                 session,
                 below,
@@ -238,6 +241,7 @@ impl Leader {
                     .filter(|_| scope == ErasureScope::All)
                     .unwrap_or_default(),
                 dated: (self.ledger.version >= GroupVersion::V4).then_some(mail_before),
+                until: scope.until(),
             },
         };
         let below = below.min(saved);
@@ -271,11 +275,13 @@ impl Leader {
         asked
             .dated
             .take_if(|_| self.ledger.version < GroupVersion::V4);
-        // All the mail of a log that lacks it came before it, whatever dates the recovery has given that.
+        asked
+            .until
+            .take_if(|_| self.ledger.version < GroupVersion::V5);
         let known = (manifest.erasures).first_of_mail(session, asked.below, erasure.mail_before);
         let lacks_its_date = erasure.is_of_mail() && known.is_none();
         let is_lacking = lacks_its_date || manifest.would_erase(session, erasure.below, &asked);
-        let has_erased_any = is_lacking && self.erase_mail(session, MailBound::ALL, view, cx);
+        let has_erased_any = is_lacking && self.erase_mail_again(erasure, view, cx);
         let mail_before = self.mail_to_purge(
             lacks_its_date.then_some(erasure.mail_before),
             has_erased_any,

@@ -29,7 +29,10 @@ pub(super) fn by_other_sources(
             }
         }
     }
-    Ok(restore::sessions_to_revoke(bases, |it| made[&it].clone()))
+    let mut revoked = restore::sessions_to_revoke(bases, |it| made[&it].clone());
+    let listed = (survey.endings.iter()).filter(|it| it.group == survey.record.id);
+    revoked.extend(restore::ended_without_a_source(survey.backups(), listed));
+    Ok(revoked)
 }
 
 /// The sessions of --revoked. A name that no source knows is blocked in `founding`, as by `revoke --unregistered`.

@@ -2,12 +2,17 @@
 
 use directory::{Erasure, ErasureScope, LogId, Phase};
 use keys::WallTime;
+use types::mail::State;
 use wire::SessionId;
 
 use super::{Leader, LeaderView};
 use crate::{
     context::Context,
-    shard::state::{Stage, mail_erasure::MailBound},
+    shard::state::{
+        Stage,
+        mail::{Letter, Step},
+        mail_erasure::MailBound,
+    },
 };
 
 /// As an erasure's date it means no letter, but has the bytes of those that are gone purged.
@@ -59,18 +64,44 @@ impl Leader {
             && (bound.before > ONLY_A_PURGE
                 || is_new
                 || !erasures.of(session).any(|it| it.is_of_mail()));
-        // A call for everything is logged once, even if it finds nothing. Its repeats are known by that, and if the disks
+        // A call for everything, or for a date, is logged once, even if it finds nothing. Its repeats are known by that, and if the disks
         // have gone back, it tells a restore that the other side's reports were meant.
+        let is_for_other_histories = matches!(scope, ErasureScope::All | ErasureScope::Until(_));
         let needs_a_record = match given {
             _ if is_new || !is_its_own => false,
             // It has no repeats, so it matters only after a blackout.
             _ if is_anew => (view.state.last_possible_fork())
                 .is_some_and(|blackout| erasures.of(session).all(|it| it.at < blackout.end)),
             WallTime(0) => first.is_none(),
-            _ => first.is_none() && !is_a_repeat && scope == ErasureScope::All,
+            _ => first.is_none() && !is_a_repeat && is_for_other_histories,
         };
         let is_first = needs_a_record || first.is_none() && (has_erased_any || is_worth_a_purge);
         self.mail_to_purge(is_first.then_some(bound.before), has_erased_any)
+    }
+
+    /// For an erasure that the log has lost in an unsafe recovery. Returns whether it found anything.
+    pub fn erase_mail_again(
+        &mut self,
+        erasure: &Erasure,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> bool {
+        let session = erasure.session;
+        // All the mail of a log that lacks it came before it, whatever dates the recovery has given that.
+        let Some(until) = erasure.asked.until else {
+            return self.erase_mail(session, MailBound::ALL, view, cx);
+        };
+        // The recovery has dated anew the letters that it held. But none that the erasure took was accepted after its date.
+        let may_be_taken = |it: &&Letter| {
+            it.progress.state == State::Held
+                && view.state.calendar.date_of(it.accepted_at()) < erasure.mail_before.min(until)
+        };
+        let letters = self.mail.boxes.letters(session).map(|it| it.0);
+        let held = Vec::from_iter(letters.filter(may_be_taken).map(|it| it.batch));
+        for &batch in &held {
+            self.take_step(session, batch, Step::End(State::Cancelled), view);
+        }
+        self.erase_mail(session, MailBound::before(until), view, cx) || !held.is_empty()
     }
 
     /// Destroys the results and held letters within `bound`. Returns whether there were any.
