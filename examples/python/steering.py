@@ -30,10 +30,12 @@ class Steering:
         self._unheard = self._debt = 0
         self._round_trips_s: deque[float] = deque(maxlen=8)
 
-    def way(self, retries: int, now: float) -> Way:
-        """For a datagram that follows so many unanswered ones."""
+    def way(self, retries: int, now: float, moves_on: bool = False) -> Way:
+        """For a datagram that follows so many unanswered ones. It `moves_on` from a way that only refuses."""
         if not retries and now >= self._home_at:
             self._worked, self._home_at = self._worked._replace(address=0), inf
+        elif moves_on:
+            retries += random.randrange(1, max(len(self._order), 2))
         count, step = len(self._order), 0
         if retries:
             self._unheard += 1

@@ -113,6 +113,15 @@ class Rules(unittest.TestCase):
         self.answer(self.send(20), BUSY_FOR_A_MINUTE, 20.1)
         self.assertIsNone(self.vehicle.poll(79))
 
+    def test_an_address_that_only_refuses_is_left(self):
+        self.settle(addresses=2)
+        self.vehicle.push(b"x")
+        tried = []
+        for now in range(20, 32, 3):
+            self.answer(self.send(now), bytes([Outcome.BUSY, 0, 150, 0]), now + 0.1)
+            tried.append(self.vehicle.way.address)
+        self.assertEqual(tried, [0, 0, 0, 1])
+
     def test_a_long_silence_brings_a_port_that_it_has_never_used(self):
         self.settle(addresses=1)
         self.vehicle.push(b"x")

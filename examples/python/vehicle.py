@@ -33,6 +33,7 @@ ACK_KEY_LIFE_S = 10
 REMEMBERED_PACKETS = 64
 HANDSHAKE_AFTER_A_LATE_ACK_S = 2
 CALM_AFTER_BUSY_S = 2
+REFUSALS_IN_AN_ELECTION = 2  # a path that gives more may be unable to reach the shard
 
 
 @dataclass
@@ -121,6 +122,7 @@ class Vehicle:
         self._steering = Steering(addresses) if addresses else None
         self.way = self._hello_way = Way()
         self._retries, self._copy_at = 0, inf
+        self._refusals = 0  # since the last grant or Saved
         self._in_flight = None  # the latest packet, until there is news of it
         self._quiet_until = 0.0  # as Busy asked. Nothing cuts it short
         self._held_and_sent = len(self.held)
@@ -232,7 +234,7 @@ class Vehicle:
 
     def _steer(self, retries: int, now: float) -> Way:
         if self._steering:
-            self.way = self._steering.way(retries, now)
+            self.way = self._steering.way(retries, now, self._refusals > REFUSALS_IN_AN_ELECTION)
         return self.way
 
     def _on_answer(self, way: Way, now: float) -> None:
@@ -381,6 +383,7 @@ class Vehicle:
 
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
+            self._refusals = 0
             grant = Grant.parse(body[1:], now)
             if self.book:
                 self.book.on_welcome(grant.list_serial, self.credentials.handshake_key)
@@ -470,6 +473,7 @@ class Vehicle:
         if ack.clock:
             ticket.advance(ack.clock, now)
         if ack.outcome == Outcome.SAVED:
+            self._refusals = 0
             if self._doubted and packet.number >= self._doubted.number:  # forged, or one server's mistake
                 self._end_handshake(now)
             self._on_position(ack.position)
@@ -479,6 +483,7 @@ class Vehicle:
             self._drop_ticket()
         elif ack.outcome == Outcome.BUSY and packet.number not in ticket.told_busy:
             ticket.told_busy.add(packet.number)
+            self._refusals += 1
             self._quiet_until = max(self._quiet_until, now + ack.retry_s * random.uniform(1, 1.5))
         elif ack.outcome == Outcome.STALE:
             if ack.clock and packet.epoch.is_ahead_of(ack.clock.epoch):  # only a welcome puts the epoch back

@@ -91,6 +91,31 @@ fn two_dark_sites_cost_no_more() {
     assert!(victims_wait(&mut world, &dead, 99) <= ms(400));
 }
 
+/// Bug 4008. Firmware of release 0.4.0 leaves a path only for silence, so it must hear no refusal.
+#[test]
+fn a_site_that_is_cut_off_is_as_silent_as_a_dark_one() {
+    let mut world = running(4);
+    let from = servers_of(&world, 1..2);
+    let to = Vec::from_iter(world.servers().into_iter().filter(|it| !from.contains(it)));
+    world.inflict(Fault::Partition {
+        from,
+        to,
+        lasts: ms(10_000),
+        one_way: false,
+        stalls: true,
+    });
+    world.run_for(ms(2000));
+    let began = world.now();
+    world.retry_times_ms.clear();
+    world.run_for(ms(7000));
+    assert_eq!(world.retry_times_ms, [].into());
+
+    world.run_until_acked(ms(20_000));
+    let waits = world.waits_at_vehicles(began..began + ms(7000));
+    let longest = waits.filter(|it| is_new(it.0)).map(|it| it.1).max();
+    assert!(longest.is_some_and(|it| it <= ms(1000)), "{longest:?}");
+}
+
 /// One in nine has two more ports that lead there too.
 #[test]
 fn with_one_address_other_ports_step_round_a_dead_server() {

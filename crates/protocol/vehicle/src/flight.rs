@@ -474,6 +474,9 @@ impl Flight {
         self.lost();
         self.timer = now + self.refusals.wait_when_busy(0, rng);
         self.refusals.fail();
+        if self.refusals.beyond_an_election() > 0 {
+            self.steering.move_on();
+        }
     }
 
     /// Stops waiting for what is in flight, so that it is sent again at once.

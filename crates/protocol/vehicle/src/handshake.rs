@@ -133,7 +133,9 @@ impl Handshakes {
             steering.try_home();
         }
         if pending.may_answer_cookie {
-            pending.path = steering.path(pending.silence.count(), now, rng);
+            let retries =
+                (pending.silence.count()).wrapping_add(pending.refusals.beyond_an_election());
+            pending.path = steering.path(retries, now, rng);
             pending.silence.fail();
         }
         if pending.initiator.is_none() {

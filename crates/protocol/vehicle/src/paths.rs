@@ -108,6 +108,8 @@ pub(crate) struct Steering {
     home_at_s: u32,
     /// It has come back, and home has yet to answer.
     is_trying_home: bool,
+    /// The path that last answered only ever refuses.
+    is_moving_on: bool,
 }
 
 impl Steering {
@@ -122,6 +124,7 @@ impl Steering {
             spare: 0,
             home_at_s: 0,
             is_trying_home: false,
+            is_moving_on: false,
         }
     }
 
@@ -140,8 +143,9 @@ impl Steering {
     /// The path for a datagram that follows so many unanswered ones. Each address has its turn from one port, and then from the next.
     pub fn path(&mut self, retries: u8, now: Duration, rng: &mut impl Rng) -> Path {
         if retries == 0 && self.address != 0 && now.as_secs() as u32 >= self.home_at_s {
-            (self.address, self.is_trying_home) = (0, true);
+            (self.address, self.is_trying_home, self.is_moving_on) = (0, true, false);
         }
+        let retries = retries.wrapping_add(self.is_moving_on.into());
         let Some(earlier) = retries.checked_sub(1) else {
             return self.on(self.address, self.socket);
         };
@@ -172,7 +176,12 @@ impl Steering {
 
     /// Ends a stay at a further address now.
     pub fn try_home(&mut self) {
-        self.home_at_s = 0;
+        (self.home_at_s, self.is_moving_on) = (0, false);
+    }
+
+    /// Has what follows begin with the next path, until an answer comes.
+    pub fn move_on(&mut self) {
+        self.is_moving_on = true;
     }
 
     pub fn last_to_work(&self) -> Path {
@@ -223,7 +232,7 @@ impl Steering {
         if path.address >= self.paths.addresses.max(1) {
             return;
         }
-        self.unheard = 0;
+        (self.unheard, self.is_moving_on) = (0, false);
         let home_failed_again = core::mem::take(&mut self.is_trying_home);
         if path.address != 0 && self.address == 0 {
             let stay_s = match home_failed_again {

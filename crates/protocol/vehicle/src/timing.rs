@@ -112,6 +112,11 @@ impl Backoff {
         self.0 = self.0.saturating_add(more.0);
     }
 
+    /// Of refusals. An election draws one or two from any server, but one that goes on refusing may be unable to reach the shard.
+    pub fn beyond_an_election(self) -> u8 {
+        self.0.saturating_sub(2)
+    }
+
     pub fn may_be_a_failover(self) -> bool {
         FAILOVER_TAKES.contains(&self.0)
     }

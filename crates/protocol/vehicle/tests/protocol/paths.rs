@@ -113,6 +113,32 @@ fn with_one_address_a_new_port_leaves_a_dead_server_and_is_kept() {
     assert_eq!(world.sent.len(), 20 + 2);
 }
 
+/// Bug 4008. A server of release 0.4.0 that is cut off says Busy, as does any that cannot reach one shard.
+#[test]
+fn paths_that_only_refuse_are_left_as_dead_ones_are() {
+    type IsRefusing = fn(Path) -> bool;
+    let cases: [(u8, IsRefusing); 5] = [
+        (4, |it| it.address == 0),
+        (4, |it| it.address != 1),
+        (3, |it| it.address != 2),
+        (2, |it| it.address == 0),
+        (1, |it| it.port == 0),
+    ];
+    for (seed, (addresses, is_refusing)) in (0..10).flat_map(|seed| cases.map(|it| (seed, it))) {
+        let paths = Paths::new(addresses, Ports::Several);
+        for mut world in [
+            settled(seed, paths),
+            World::new(seed, HOUR).with_paths(paths),
+        ] {
+            world.link.is_refusing = Some(is_refusing);
+            world.report_every(secs(3), 20);
+
+            world.assert_all_saved_once();
+            assert!(world.longest_wait() <= secs(10), "{:?}", world.waits);
+        }
+    }
+}
+
 /// Bug 3022.
 #[test]
 fn a_bad_nat_entry_for_every_port_that_it_has_is_left_behind() {

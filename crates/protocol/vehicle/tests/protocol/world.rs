@@ -33,6 +33,8 @@ pub struct Link {
     pub tail: Duration,
     /// Whether a path leads nowhere.
     pub is_dead: Option<fn(Path) -> bool>,
+    /// Whether it leads to a server that refuses everything.
+    pub is_refusing: Option<fn(Path) -> bool>,
     pub loss: f64,
     pub duplicate: f64,
     /// The chance of being held for a further 200 ms.
@@ -55,6 +57,7 @@ impl Link {
         jitter: ms(40),
         tail: ms(0),
         is_dead: None,
+        is_refusing: None,
         loss: 0.1,
         duplicate: 0.1,
         reorder: 0.1,
@@ -366,7 +369,13 @@ impl World {
         let replies: Vec<Reply> = match arrived {
             Some((Towards::Group, path, bytes)) => {
                 self.return_path = path;
-                self.group.receive(&bytes, due)
+                let busy_ms = self.group.busy_ms;
+                if self.link.is_refusing.is_some_and(|it| it(path)) {
+                    self.group.busy_ms = Some(150);
+                }
+                let replies = self.group.receive(&bytes, due);
+                self.group.busy_ms = busy_ms;
+                replies
             }
             Some((Towards::Vehicle, path, bytes)) => {
                 if self.open[path.socket()] == path.port {
