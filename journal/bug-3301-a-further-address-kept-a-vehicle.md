@@ -16,6 +16,6 @@ The price is that someone who sees a vehicle's packets can draw a handshake from
 
 A second way was to answer a hello's retry with Busy. The next hello then went by the path that last worked, which the thief's acks kept at his own address. It now goes home, as the first does.
 
-What is left: the thief erases the reports that reach him until home's welcome comes. If he can always answer before home's hint arrives, the vehicle has forgotten the packet that it echoes.
+What is left: the thief erases the reports that reach him until home's welcome comes. If he can always answer before home's hint arrives, the vehicle has forgotten the packet that it echoes. That became [bug 4061](bug-4061-a-removed-server-had-reports-erased.md).
 
 The tests are `a_removed_server_at_a_further_address_cannot_call_off_the_handshake_that_home_asks_for` and `a_further_address_cannot_keep_a_handshake_from_home_by_refusing_it`.

@@ -8,9 +8,11 @@ from collections import deque
 from math import inf
 from typing import NamedTuple
 
+from lease import Lease
+
 SOCKETS = 4
 RENEW_AFTER = 8
-STAY_AWAY_S = 30
+STAY_AWAY_S = 4
 MOST_COPIES = 3
 ANSWERS_A_COPY = 80
 MOST_DEBT = 8 * ANSWERS_A_COPY
@@ -22,7 +24,8 @@ class Way(NamedTuple):
 
 
 class Steering:
-    def __init__(self, addresses: int) -> None:
+    def __init__(self, addresses: int, lease: Lease) -> None:
+        self._lease, self._detours = lease, 0
         further = random.sample(range(1, addresses), addresses - 1)  # so that a site's vehicles spread out
         self._order = [0, *further]
         self._worked, self._home_at = Way(), inf
@@ -46,6 +49,22 @@ class Steering:
         address = self._order[(self._order.index(self._worked.address) + retries) % count]
         return Way(address, self._ports[(self._worked.port + step) % SOCKETS])
 
+    def packet_way(self, retries: int, now: float, moves_on: bool) -> tuple[Way, bool]:
+        """The same for a packet, which goes home while there is no lease, and whether an answer counts."""
+        if not retries and not self._unheard:
+            self._lease.begin_silence(now)
+        may_ask = self._lease.may_ask(now)
+        needs_a_lease = may_ask and not self._lease.covers(now, now)
+        self._detours = min(self._detours, max(retries - 1, 0))
+        if needs_a_lease and not retries:
+            self.try_home()
+        way = self.way(retries - self._detours, now, moves_on)
+        if needs_a_lease and way.address:
+            way, self._detours = way._replace(address=0), self._detours + 1
+        if may_ask and not way.address:
+            self._lease.on_asked(now)
+        return way, may_ask or not way.address or self._lease.is_sure(now)
+
     def has_further(self) -> bool:
         return len(self._order) > 1
 
@@ -60,6 +79,7 @@ class Steering:
             self._order.insert(1, way.address)
         self._home_at = min(self._home_at, now + STAY_AWAY_S) if way.address else inf
         self._worked, self._unheard = way, 0
+        self._lease.begin_silence(now)
 
     def on_round_trip(self, took_s: float) -> None:
         self._round_trips_s.append(took_s)

@@ -1,6 +1,7 @@
 """The rules that a healthy group never tries, with acks sealed under the test vectors' ticket."""
 
 import unittest
+from collections import deque
 from dataclasses import replace
 from functools import partial
 from random import Random
@@ -9,6 +10,8 @@ from unittest.mock import patch
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 from handshake import Handshake
+from inbox import FETCH, Inbox
+from steering import Way
 from test_vectors import credentials_in, read_vectors
 from vehicle import Vehicle
 from wire import AGES, Epoch, Kind, Outcome, Position, kind_of
@@ -39,10 +42,10 @@ class Rules(unittest.TestCase):
         self.assertEqual(kind_of(self.vehicle.poll(now)), Kind.PACKET)
         return self.vehicle.ticket.remembered[-1]
 
-    def answer(self, packet, body, now):
+    def answer(self, packet, body, now, way=None):
         header = bytes([Kind.LONG_ACK]) + packet.number.to_bytes(2, "big") + bytes(12)
         sealed = AESGCMSIV(self.grant.ack_key(packet.epoch, packet.number)).encrypt(bytes(12), body, header)
-        self.vehicle.receive(header + sealed, now)
+        self.vehicle.receive(header + sealed, now, way)
 
     def test_a_late_busy_is_obeyed_once_and_no_other_ack_cuts_it_short(self):
         first, second = self.send(0), self.send(1)
@@ -77,7 +80,7 @@ class Rules(unittest.TestCase):
         packet = self.send(now)
         self.answer(packet, saved(packet.end), now + took)
 
-    def test_a_late_packet_is_copied_to_each_further_address_and_the_one_that_works_is_kept_for_30_s(self):
+    def test_a_late_packet_is_copied_to_each_further_address_and_the_one_that_works_is_kept_for_4_s(self):
         self.settle(addresses=4)
         self.vehicle.push(b"x")
         tried = [(self.send(20 + 0.13 * nth), self.vehicle.way) for nth in range(4)]
@@ -85,7 +88,7 @@ class Rules(unittest.TestCase):
         self.assertIsNone(self.vehicle.poll(20.6))
         packet, way = tried[2]
         self.answer(packet, saved(packet.end), 20.6)
-        for now, address in (50, way.address), (51, 0):
+        for now, address in (24, way.address), (25, 0):
             self.report(now, 0.1)
             self.assertEqual(self.vehicle.way.address, address)
 
@@ -121,6 +124,59 @@ class Rules(unittest.TestCase):
             self.answer(self.send(now), bytes([Outcome.BUSY, 0, 150, 0]), now + 0.1)
             tried.append(self.vehicle.way.address)
         self.assertEqual(tried, [0, 0, 0, 1])
+
+    def test_a_further_address_erases_nothing_once_home_has_named_a_later_key(self):
+        self.settle(addresses=2)
+        self.vehicle.push(b"x")
+        first, copy = self.send(20), self.send(20.2)
+        self.vehicle.receive(bytes([Kind.EXPIRED]) + first.datagram[-8:] + b"\xff" * 6, 20.21)
+        self.answer(copy, saved(copy.end), 20.22, Way(1))
+        with patch("vehicle.Handshake", partial(Handshake, ephemeral_key=b"\x06" * 32)):
+            self.assertEqual(kind_of(self.vehicle.poll(22)), Kind.HELLO)
+        self.vehicle.receive(read_vectors()["welcome"], 22.1, Way(1))
+        self.assertEqual((self.vehicle.due(), self.vehicle.ticket), (1, None))
+
+    def test_a_further_address_is_believed_only_once_home_has_had_two_chances_to_object(self):
+        for outage_s in 0, 20, 23:
+            self.settle(addresses=2)
+            self.vehicle.push(b"x")
+            asked = 0
+            for now in (40 + tick / 100 for tick in range(4000)):
+                if self.vehicle.due() and self.vehicle.poll(now) and now >= 40 + outage_s:
+                    packet, way = self.vehicle.ticket.remembered[-1], self.vehicle.way
+                    asked += not way.address
+                    if way.address:
+                        self.answer(packet, saved(packet.end or self.vehicle.position), now, way)
+            self.assertEqual(self.vehicle.due(), 0)
+            self.assertGreaterEqual(asked, 2)
+
+    def test_vehicles_that_share_a_link_let_its_queue_drain(self):
+        """It is twice as wide as they need, its queue holds 5 s, and it is out for 20."""
+        for addresses in None, 4:
+            rigs, random = [Rules() for _ in range(20)], Random(1)
+            for rig in rigs:
+                rig.settle(addresses)
+            rate, free_at, queue = 2 * 20 * 166 / 5, 0, deque()
+            for tick in range(400, 4000):
+                now = tick / 20
+                if tick % 5 == 0:
+                    rigs[tick // 5 % 20].vehicle.push(random.randbytes(100))
+                for rig in rigs:
+                    if (datagram := rig.vehicle.poll(now)) and not 30 <= now < 50 and free_at < now + 5:
+                        free_at = max(free_at, now) + (len(datagram) + 28) / rate
+                        queue.append(
+                            (free_at + 0.05, rig, rig.vehicle.ticket.remembered[-1], rig.vehicle.way)
+                        )
+                while queue and queue[0][0] <= now:
+                    _, rig, packet, way = queue.popleft()
+                    rig.answer(packet, saved(packet.end or rig.vehicle.position), now, way)
+            self.assertLessEqual(sum(rig.vehicle.due() for rig in rigs), 2)
+
+    def test_a_command_is_asked_for_though_a_report_is_always_due(self):
+        self.vehicle.inbox = Inbox(is_waiting=True)
+        self.answer(packet := self.send(0), saved(packet.end), 1)
+        self.assertEqual(self.body_of(self.send(1))[2], 0x80 + FETCH)
+        self.assertIsNotNone(self.send(4).end)
 
     def test_a_long_silence_brings_a_port_that_it_has_never_used(self):
         self.settle(addresses=1)

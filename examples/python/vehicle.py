@@ -11,9 +11,10 @@ from itertools import chain, islice, takewhile
 from math import inf, nextafter
 
 import wire
-from crowding import CROWDED_RETRY_S, Crowding
+from crowding import CROWDED_RETRY_S, FORGOTTEN_AFTER_S, Crowding
 from handshake import Handshake
 from inbox import WAITING
+from lease import Lease
 from path import SHORT_BYTES, Path
 from steering import Steering, Way
 from wire import Clock, Extra, Grant, KeyId, Kind, Outcome, Position, steps_between
@@ -33,6 +34,7 @@ ACK_KEY_LIFE_S = 10
 REMEMBERED_PACKETS = 64
 HANDSHAKE_AFTER_A_LATE_ACK_S = 2
 CALM_AFTER_BUSY_S = 2
+QUEUED_FROM_S, LONGEST_QUEUE_S = 1, 16  # a longer round trip is mostly queue, which retries would fill
 REFUSALS_IN_AN_ELECTION = 2  # a path that gives more may be unable to reach the shard
 
 
@@ -51,6 +53,7 @@ class Ticket:
     ways: dict = field(default_factory=dict)  # by the numbers of the remembered packets
     had_late_ack: bool = False  # since the last welcome, or the last ack in time
     late: tuple | None = None  # an answer that came before the next hello is made: its packet, and its body
+    answered: set = field(default_factory=set)  # the numbers of remembered packets that have had an answer
     told_busy: set = field(default_factory=set)  # the numbers of packets whose Busy has been obeyed
 
     def epoch(self, now):
@@ -119,7 +122,11 @@ class Vehicle:
         self._kept_back = 0  # how many of the newest reports wait for that
         self._first_retry_s = FIRST_RETRY_S
         self._path = Path()
-        self._steering = Steering(addresses) if addresses else None
+        self._lease = Lease()
+        self._steering = Steering(addresses, self._lease) if addresses else None
+        self._ended_key = None  # the handshake key that a hint has said is replaced
+        self._queued_s = self._queued_at = 0.0  # the last round trip, and when it ended
+        self._is_requests_turn = False
         self.way = self._hello_way = Way()
         self._retries, self._copy_at = 0, inf
         self._refusals = 0  # since the last grant or Saved
@@ -131,7 +138,7 @@ class Vehicle:
         self._crowded_until = 0.0  # a new report cuts it short
         self._follows_silence = False
         self._handshake = None
-        self._handshake_due = 0.0
+        self._handshake_due = self._handshake_began = 0.0
         self._doubted = None  # the packet whose Expired hint made a handshake due
         self._hellos = Backoff()
         self._between_handshakes_s = BETWEEN_HANDSHAKES_S
@@ -174,9 +181,10 @@ class Vehicle:
         if now >= max(self._handshake_due, self._hellos.due):
             if self._steering and not self._handshake:  # so that it hears of a new root
                 self._steering.try_home()
-            self._handshake = self._handshake or Handshake(self.credentials)
+            if not self._handshake:
+                self._handshake, self._handshake_began = Handshake(self.credentials), now
             self._hello_way = self._steer(self._hellos.count, now)
-            self._hellos.sent(now)
+            self._hellos.sent(now, at_least_s=self._least_wait_s())
             self._may_answer_cookie = self._may_heed_busy = True
             return self._handshake.hello()
         has_work = self.ticket and (self.ticket.opened_at is None or self.due() or self._request())
@@ -192,7 +200,13 @@ class Vehicle:
         if kind in (Kind.SHORT_ACK, Kind.LONG_ACK):
             ack = self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now)
             if ack:
-                self._on_answer(self.ticket.ways[ack.answers.number], now)
+                self._on_packet_answered(ack.answers, now)
+            if (
+                ack
+                and ack.outcome not in (Outcome.BUSY, Outcome.GAP)
+                and not self._believes(ack.answers, way, now)
+            ):
+                return None
             if ack and ack.answers in self.ticket.prefaces and self.ticket.prefaced < ack.answers.first:
                 self.ticket.prefaced, self._packets = ack.answers.first, Backoff(wait_s=self._first_retry_s)
             if ack and now <= ack.answers.ack_key_ends:
@@ -201,7 +215,7 @@ class Vehicle:
             if ack:
                 self._on_late_ack(ack, now)
         elif kind == Kind.MAIL:
-            self._on_mail(datagram, now)
+            self._on_mail(datagram, way, now)
         elif kind == Kind.LIST and self.book:
             self.book.on_reply(datagram, self.credentials.handshake_key)
         elif kind == Kind.EXPIRED:
@@ -209,8 +223,14 @@ class Vehicle:
         elif self._handshake is None:
             pass
         elif kind == Kind.WELCOME:
-            if body := self._handshake.open_welcome(datagram):
-                self._on_answer(way or self._hello_way, now)
+            way = way or self._hello_way
+            is_doubted = self._lease.has_objection(now) and self._handshake.key_id == self._ended_key
+            if not (way.address and is_doubted) and (body := self._handshake.open_welcome(datagram)):
+                if body[0] == Outcome.GRANT:
+                    self._lease.on_welcome()
+                    if not way.address:
+                        self._lease.on_home_round_trip(now - self._handshake_began)
+                self._on_answer(way, now)
                 self._on_welcome(body, now)
                 return self._list_request(now) if body[0] == Outcome.GRANT else None
         elif kind == Kind.NEW_KEY:
@@ -225,7 +245,7 @@ class Vehicle:
 
     def set_addresses(self, count: int) -> None:
         """Call it whenever the list of addresses changes."""
-        self._steering, self._hello_way = Steering(count), Way()
+        self._steering, self._hello_way = Steering(count, self._lease), Way()
 
     def _list_request(self, now: float) -> bytes | None:
         if request := self.book and self.book.request(self.credentials.handshake_key, now):
@@ -242,6 +262,34 @@ class Vehicle:
         if self._steering:
             self._steering.on_answer(way, now)
 
+    def _on_packet_answered(self, packet: wire.Packet, now: float) -> None:
+        self._on_answer(self.ticket.ways.get(packet.number, self.way), now)
+        if packet.number not in self.ticket.answered:  # A replay says nothing of the way.
+            self.ticket.answered.add(packet.number)
+            self._queued_s, self._queued_at = min(now - sent_at(packet), LONGEST_QUEUE_S), now
+            if self._in_flight and (wait_s := self._least_wait_s()):
+                is_late = now > packet.ack_key_ends  # so it is a welcome that will say what is left to send
+                since = now + HANDSHAKE_AFTER_A_LATE_ACK_S if is_late else sent_at(self._in_flight)
+                self._packets.due = max(self._packets.due, since + wait_s)
+
+    def _least_wait_s(self) -> float:
+        """A retry that went sooner would only join the queue that its first try is still in."""
+        return self._queued_s * random.uniform(1.25, 1.5) if self._queued_s > QUEUED_FROM_S else 0
+
+    def _believes(self, packet: wire.Packet, came_by: Way | None, now: float) -> bool:
+        """Whether an answer may be acted on, since no removed server can have made it."""
+        if not self._steering or not self._steering.has_further():
+            return True
+        ways = self.ticket.ways
+        unsaved = (it for it in self.ticket.remembered if it.number >= packet.number)
+        is_from_home = not came_by.address if came_by else not any(ways[it.number].address for it in unsaved)
+        went_home = not ways.get(packet.number, self.way).address
+        if self._lease.believes(sent_at(packet), went_home and is_from_home, now):
+            return True
+        if packet is self._in_flight and not went_home:  # The radio works, so home is asked now.
+            self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
+        return False
+
     def _next_packet(self, now):
         ticket = self.ticket
         self._follows_silence = self._in_flight is not None
@@ -251,10 +299,22 @@ class Vehicle:
             self._steering.on_copy()
         elif self._in_flight:
             self._path.on_loss(len(self._in_flight.datagram), now)
+            self._queued_s /= 2
+        elif now > self._queued_at + FORGOTTEN_AFTER_S:
+            self._queued_s = 0
+        counts, least_s = True, 0.0
+        if self._steering:
+            moves_on = self._refusals > REFUSALS_IN_AN_ELECTION
+            self.way, counts = self._steering.packet_way(self._retries, now, moves_on)
+            least_s = self._lease.patience_s() * (self._steering.has_further() and not self.way.address)
+        is_requests_turn = self._is_requests_turn and self._request() and not self.urgent
+        self._is_requests_turn = False
         start, extras, sent = self.position or Position(), [], 0
         if ticket.opened_at is None:  # rule 2
             reports, extras = self._opening_report(now), self._opening_extras()
             start, is_urgent = ticket.grant.position if reports else start, bool(reports)
+        elif is_requests_turn or not (counts or self.urgent):
+            reports, is_urgent = [], False
         else:
             reports, is_urgent = self._reports(now)
             sent = len(reports) - is_urgent
@@ -265,7 +325,8 @@ class Vehicle:
             preface = self._preface(start.next, reports[0], is_urgent, now)
         if preface:  # The report counts as sent, so that no other takes its place.
             reports, extras, is_urgent = [], preface, False
-        request = self._request() if ticket.opened_at is not None and not self.due() else []
+        may_ask = ticket.opened_at is not None and (is_requests_turn or not self.due())
+        request = self._request() if may_ask else []
         extras = extras or request
         is_retry = self._held_and_sent > 0 or self._urgent_was_sent or ticket.opened_at is None
         self._urgent_was_sent |= has_place
@@ -276,19 +337,21 @@ class Vehicle:
             self.urgent_end = packet.end
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
-        ticket.ways[packet.number] = self._steer(self._retries, now)
+        ticket.ways[packet.number] = self.way
         ticket.ways.pop(packet.number - REMEMBERED_PACKETS, None)
+        ticket.answered.discard(packet.number - REMEMBERED_PACKETS)
         if preface:
             ticket.prefaces.append(packet)
         if request:
             self._asked.append((packet, request))
         self._in_flight = packet
         self._held_and_sent = max(self._held_and_sent, sent)
-        self._packets.sent(now, is_copy)
+        self._packets.sent(now, is_copy, max(least_s, self._least_wait_s()))
         self._copy_at = inf
         is_calm = self._packets.count == 1 and now > self._quiet_until + CALM_AFTER_BUSY_S
+        is_calm &= self._queued_s <= QUEUED_FROM_S
         if self._steering and is_calm and sent >= self.due() - len(self.urgent) and not request:
-            self._copy_at = now + self._steering.copy_after_s(self._retries)
+            self._copy_at = now + max(self._steering.copy_after_s(self._retries), least_s)
         if sent and sent >= self.due() and not self.urgent and self._crowding.is_crowded(now):
             self._crowded_until = now + CROWDED_RETRY_S * random.uniform(1, 1.25)
         return packet.datagram
@@ -296,13 +359,15 @@ class Vehicle:
     def _request(self) -> list[Extra]:
         return [Extra(*extra) for extra in self.inbox.request()] if self.inbox else []
 
-    def _on_mail(self, datagram, now):
+    def _on_mail(self, datagram, way, now):
         for packet, request in self._asked if self.ticket else ():
             if request == self._request() and (body := self.ticket.grant.open_mail(datagram, packet)):
                 break
         else:
             return
-        self._on_answer(self.ticket.ways.get(packet.number, self.way), now)
+        self._on_packet_answered(packet, now)
+        if not self._believes(packet, way, now):
+            return
         if now <= packet.ack_key_ends:
             self._believe_mail(body)
         else:
@@ -462,7 +527,7 @@ class Vehicle:
             self._in_flight = None
         self._crowding.on_answer(is_latest and self._follows_silence, now)
         self._crowded_until = 0.0
-        round_trip_s = now - (packet.ack_key_ends - ACK_KEY_LIFE_S)
+        round_trip_s = now - sent_at(packet)
         self._first_retry_s = min(max(FIRST_RETRY_S, 2 * round_trip_s), LONGEST_RETRY_S)  # on a slow radio
         if self._steering:
             self._steering.on_round_trip(round_trip_s)
@@ -523,6 +588,7 @@ class Vehicle:
         if saved or is_urgent:
             self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
             self._between_handshakes_s = BETWEEN_HANDSHAKES_S
+            self._is_requests_turn = True  # or it would never come, on a link that reports keep busy
         return saved + is_urgent
 
     def _match(self, theirs, *last):
@@ -542,6 +608,9 @@ class Vehicle:
             self._handshake_due, self._doubted = now + random.uniform(0, BETWEEN_HANDSHAKES_S), packet
         if self._steering and self._steering.has_further():  # a thief there could forge the ack
             self._doubted = None
+            if KeyId.parse(hint[9:]).is_after(self.ticket.key_id):
+                self._lease.on_objection(now)
+                self._ended_key, self.ticket = self.ticket.key_id, None
 
     def _on_revoked(self, now):
         self.revoked, self._handshake = True, None
@@ -558,6 +627,10 @@ class Vehicle:
         self._between_handshakes_s = min(2 * self._between_handshakes_s, LONGEST_BETWEEN_HANDSHAKES_S)
 
 
+def sent_at(packet: wire.Packet) -> float:
+    return packet.ack_key_ends - ACK_KEY_LIFE_S
+
+
 @dataclass
 class Backoff:
     """When something unanswered may be sent again."""
@@ -566,8 +639,8 @@ class Backoff:
     wait_s: float = FIRST_RETRY_S
     count: int = 0  # of tries, but for early copies
 
-    def sent(self, now, is_copy=False):
-        self.due = now + self.wait_s * random.uniform(1, 1.25)
+    def sent(self, now, is_copy=False, at_least_s=0):
+        self.due = now + max(self.wait_s * random.uniform(1, 1.25), at_least_s)
         if not is_copy:
             self.wait_s, self.count = min(self.wait_s * 1.5, LONGEST_RETRY_S), self.count + 1
 

@@ -23,7 +23,7 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[616];
+    uint64_t opaque[632];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
@@ -172,7 +172,7 @@ size_t wrenfield_poll_transmit_on(wrenfield_vehicle *vehicle, uint64_t now_ms,
                                   uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES], wrenfield_path *path);
 
 /* As wrenfield_receive. `path` names the address that the datagram came from and the port that it came to. It is null
- * if the modem does not say, which can only slow a handshake down. */
+ * if the modem does not say, which can only cost a retry or two. */
 wrenfield_status wrenfield_receive_on(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
                                       size_t length, const wrenfield_path *path);
 

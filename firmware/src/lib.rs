@@ -31,7 +31,7 @@ pub struct Vehicle {
 }
 
 const _: () = assert!(
-    size_of::<Vehicle>() <= size_of::<[u64; 616]>() && align_of::<Vehicle>() <= align_of::<u64>()
+    size_of::<Vehicle>() <= size_of::<[u64; 632]>() && align_of::<Vehicle>() <= align_of::<u64>()
 );
 
 /// `wrenfield_status`: what a datagram meant or, if negative, why a call failed.

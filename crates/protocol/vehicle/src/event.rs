@@ -156,6 +156,8 @@ pub enum Ignored {
     Unreadable,
     /// It answers nothing that the vehicle is waiting for.
     Unexpected,
+    /// It may be from a server that has been removed, so the vehicle asks its home address first.
+    Unconfirmed,
 }
 
 #[cfg(test)]

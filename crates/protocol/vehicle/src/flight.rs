@@ -20,7 +20,7 @@ use crate::{
     crowding::Crowding,
     mtu::Mtu,
     paths::Steering,
-    timing::{Backoff, FORGOTTEN_AFTER, PATIENT_WAIT, RoundTrip, up_to},
+    timing::{Backoff, FORGOTTEN_AFTER, HANDSHAKE_AFTER, PATIENT_WAIT, RoundTrip, up_to},
     window::{Load, Window},
 };
 
@@ -57,6 +57,8 @@ pub(crate) struct Flight {
     pub steering: Steering,
     copies: Copies,
     overtaken: Option<Boxed<late::Overtaken>>,
+    /// The echo and number of the last packet to go home. Its hint counts even if another address has answered first.
+    last_home: Option<(u64, u16)>,
     /// The last preface to be answered: its short sequence number, and how many reports it told of.
     prefaced: (u16, u8),
     round_trip: RoundTrip,
@@ -91,6 +93,8 @@ pub(crate) struct Packet {
     pub is_lone: bool,
     /// If it is a preface, to how many reports.
     pub prefaces: u8,
+    /// Only its first answer says how long the way is.
+    pub was_answered: bool,
     /// A Busy for it has been obeyed, so copies of that ack cannot keep the vehicle quiet.
     pub was_refused: bool,
     pub load: Load,
@@ -123,6 +127,7 @@ impl Flight {
             steering: Steering::new(Paths::AS_IN_0_3),
             copies: Copies::default(),
             overtaken: None,
+            last_home: None,
             prefaced: (0, 0),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
@@ -218,17 +223,32 @@ impl Flight {
         self.round_trip
     }
 
+    fn retries(&self) -> u8 {
+        self.silence.count().wrapping_add(self.copies.count)
+    }
+
+    /// Whether the next packet only looks for an address that answers.
+    pub fn is_searching(&self, now: Duration) -> bool {
+        self.steering.will_only_probe(self.retries(), now)
+    }
+
     /// Returns the path that it is to take.
     pub fn sent(&mut self, mut packet: Packet, has_backlog: bool, rng: &mut impl Rng) -> Path {
-        let retries = self.silence.count().wrapping_add(self.copies.count);
-        packet.path = self.steering.path(retries, packet.sent_at, rng);
+        let retries = self.retries();
+        packet.path = self.steering.packet_path(retries, packet.sent_at, rng);
         packet.is_first_try = retries == 0;
+        if packet.path.address == 0 && self.steering.paths().addresses > 1 {
+            self.last_home = Some((packet.echo, packet.expected.packet_number));
+        }
         // The vehicle may since have moved to a slower radio.
         if self.packets.is_empty() && self.round_trip.age(packet.sent_at) > ACK_KEY_LIFE {
             self.window = Window::NEW;
         }
         if self.round_trip.age(packet.sent_at) > FORGOTTEN_AFTER {
             self.crowding = Crowding::default();
+            if self.packets.is_empty() {
+                self.round_trip.on_answer(Duration::ZERO);
+            }
         }
         packet.role = self.take_role(packet.expected.end.next);
         packet.load = Load {
@@ -243,6 +263,8 @@ impl Flight {
             let mut failures = self.silence;
             (1..self.copies.count).for_each(|_| failures.fail());
             let mut wait = failures.wait_in_silence(self.round_trip.timeout(), rng);
+            wait = (wait.max(self.round_trip.least_wait(rng)))
+                .max(self.steering.patience_with(packet.path));
             let has_room = !has_backlog && !packet.is_urgent && packet.expected.reports > 0;
             if has_room && self.crowding.is_crowded() {
                 wait = wait.max(PATIENT_WAIT + up_to(PATIENT_WAIT / 4, rng));
@@ -264,6 +286,7 @@ impl Flight {
         } else if !self.is_empty() && self.timer <= now {
             self.silence.fail();
             self.round_trip.set_slow(Duration::ZERO);
+            self.round_trip.on_loss();
             self.oldest_was_lost(now);
             self.lost();
         }
@@ -279,15 +302,16 @@ impl Flight {
         } else {
             return;
         };
-        if let Some(last) = self.packets.last() {
+        if let Some(last) = self.packets.last().filter(|_| !self.round_trip.is_queued()) {
             self.timer = self.timer.min(last.sent_at + wait);
         }
     }
 
     /// Cuts short a wait that silence earned, but not one that a server asked for.
     pub fn link_is_back(&mut self) {
-        self.round_trip.set_slow(Duration::ZERO);
         let was_crowded = mem::take(&mut self.crowding).is_crowded();
+        self.round_trip.set_slow(Duration::ZERO);
+        self.round_trip.on_answer(Duration::ZERO);
         if was_crowded || self.silence != Backoff::NONE || self.mtu.is_testing() {
             (self.silence, self.mtu) = (Backoff::NONE, Mtu::default());
             self.go_back();
@@ -317,6 +341,7 @@ impl Flight {
         &mut self,
         open: impl Fn(&Packet) -> Option<T>,
         now: Duration,
+        rng: &mut impl Rng,
     ) -> Option<(T, Answered)> {
         let mut newest_first = self.packets.iter().enumerate().rev();
         let Some((index, ack)) = newest_first.find_map(|(at, it)| Some((at, open(it)?))) else {
@@ -330,6 +355,19 @@ impl Flight {
             was_in_flight: index >= self.abandoned,
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
+        if !mem::replace(&mut self.packets[index].was_answered, true) {
+            (self.round_trip).on_answer(now.saturating_sub(answered.packet.sent_at));
+            let oldest = self.in_flight().next().map(|it| it.sent_at);
+            if let Some(sent_at) = oldest {
+                // After a late ack, it is the welcome that says what is left to send.
+                let from = if answered.is_too_late {
+                    now + HANDSHAKE_AFTER
+                } else {
+                    sent_at
+                };
+                self.timer = self.timer.max(from + self.round_trip.least_wait(rng));
+            }
+        }
         if let count @ 1.. = answered.packet.prefaces {
             self.prefaced = (answered.packet.expected.end.next as u16, count);
         }
@@ -386,10 +424,24 @@ impl Flight {
 
     /// The number of the packet that ended in `echo`. On a slow link it has been sent again by now.
     pub fn find(&self, echo: u64) -> Option<u16> {
-        self.packets
-            .iter()
-            .find(|packet| packet.echo == echo)
-            .map(|packet| packet.expected.packet_number)
+        let sent = (self.packets.iter()).map(|it| (it.echo, it.expected.packet_number));
+        let (_, number) = sent.chain(self.last_home).find(|it| it.0 == echo)?;
+        Some(number)
+    }
+
+    /// Whether an ack may be acted on. `from` is its path, if the host knows that.
+    pub fn believes(&mut self, answered: &Answered, from: Option<Path>, now: Duration) -> bool {
+        let Packet { path, sent_at, .. } = answered.packet;
+        let only_home_has_heard = || self.packets.iter().all(|it| it.path.address == 0);
+        let came_from_home = from.map_or_else(only_home_has_heard, |it| it.address == 0);
+        if path.address == 0 && came_from_home {
+            (self.steering.lease).on_home_round_trip(now.saturating_sub(sent_at));
+        }
+        let is_believed = self.steering.believes((path, sent_at), came_from_home, now);
+        if !is_believed && answered.was_in_flight && path.address != 0 {
+            self.go_back(); // The radio works, so home is asked now.
+        }
+        is_believed
     }
 
     /// Forgets the packets that have nothing left to say, now that all before `next` is saved.
@@ -414,8 +466,10 @@ impl Flight {
         }
         self.stop_filling_once_saved();
         (self.silence, self.refusals) = (Backoff::NONE, Backoff::NONE);
-        if !self.is_empty() {
-            self.timer = now + self.silence.wait(self.round_trip.timeout(), rng);
+        let oldest = self.in_flight().next().map(|it| it.sent_at);
+        if let Some(sent_at) = oldest {
+            self.timer = (now + self.silence.wait(self.round_trip.timeout(), rng))
+                .max(sent_at + self.round_trip.least_wait(rng));
         } else if self.mtu.too_long().is_some() {
             self.timer = now + PATIENT_WAIT;
         } else if bytes_before > 0 {

@@ -125,7 +125,7 @@ impl Handshakes {
     ) -> Option<Transmit> {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
         let wait = pending.silence.wait_in_silence(round_trip.timeout(), rng);
-        pending.due = now + wait.max(round_trip.slow());
+        pending.due = now + wait.max(round_trip.slow()).max(round_trip.least_wait(rng));
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         pending.may_heed_busy = true;
         if pending.silence == Backoff::NONE {

@@ -59,6 +59,7 @@ mod host_addresses;
 mod host_clock;
 mod inbox;
 mod keys;
+mod lease;
 #[cfg(feature = "std")]
 mod memory;
 mod mtu;

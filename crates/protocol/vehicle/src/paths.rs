@@ -8,10 +8,12 @@ use core::time::Duration;
 
 use rand::Rng;
 
+use crate::lease::Lease;
+
 /// A lone loss says little about home, and a report that goes elsewhere costs the group a crossing between sites.
 const STAY_AFTER_A_LOSS_S: u32 = 2;
-/// Longer than routes take to move. If home stays dead, one packet in so long is wasted.
-const STAY_S: u32 = 30;
+/// If home stays dead, one packet in so long is wasted. Two of them renew the [`Lease`] before it ends.
+const STAY_S: u32 = 4;
 /// Retries in a row after which a spare port is replaced, in case a NAT has a bad entry for every one. That is about 9 s.
 const RENEW_AFTER: u8 = 8;
 /// To replace an only port loses every answer that is on its way, so that waits for longer than the slowest round trip.
@@ -73,7 +75,7 @@ pub struct Paths {
 }
 
 impl Paths {
-    /// Exactly the timing of release 0.3.0: one path, and no early copy. A vehicle begins so, since its host may ignore paths.
+    /// As in release 0.3.0: one path, and no early copy. A vehicle begins so, since its host may ignore paths.
     pub const AS_IN_0_3: Self = Self {
         addresses: 1,
         ports: Ports::Fixed,
@@ -110,6 +112,9 @@ pub(crate) struct Steering {
     is_trying_home: bool,
     /// The path that last answered only ever refuses.
     is_moving_on: bool,
+    /// Retries since the first try that went home out of turn, for want of a lease.
+    detours: u8,
+    pub lease: Lease,
 }
 
 impl Steering {
@@ -125,6 +130,8 @@ impl Steering {
             home_at_s: 0,
             is_trying_home: false,
             is_moving_on: false,
+            detours: 0,
+            lease: Lease::default(),
         }
     }
 
@@ -135,9 +142,69 @@ impl Steering {
     /// A place in the old list means nothing in the new, so it goes home. Its port stays, if the host can keep that.
     pub fn set(&mut self, paths: Paths) {
         let before = core::mem::replace(self, Self::new(paths));
+        self.lease = before.lease;
         if before.paths.ports == paths.ports {
             (self.socket, self.renewals) = (before.socket, before.renewals);
         }
+    }
+
+    /// As [`path`](Self::path), for a packet. Its answer is of no use without a lease, so until there is one it goes home.
+    pub fn packet_path(&mut self, retries: u8, now: Duration, rng: &mut impl Rng) -> Path {
+        if (retries, self.unheard) == (0, 0) {
+            self.lease.begin_silence(now);
+        }
+        let may_ask = self.lease.may_ask(now);
+        let needs_a_lease = may_ask && !self.lease.covers(now, now);
+        self.detours = self.detours.min(retries.saturating_sub(1));
+        if needs_a_lease && retries == 0 {
+            self.home_at_s = 0;
+        }
+        let mut path = self.path(retries - self.detours, now, rng);
+        if needs_a_lease && path.address != 0 {
+            (path.address, self.detours) = (0, self.detours + 1);
+        }
+        if path.address == 0 && may_ask {
+            self.lease.on_asked(now);
+        }
+        path
+    }
+
+    /// Whether that will be to a further address, though its answer will not be believed. It then need carry no report.
+    pub fn will_only_probe(&self, retries: u8, now: Duration) -> bool {
+        let turn = retries - self.detours.min(retries.saturating_sub(1));
+        retries > 0
+            && self.lease.is_out_of_reach(now)
+            && !self.lease.is_sure(now)
+            && self.place_of(turn.wrapping_add(self.is_moving_on.into())) != 0
+    }
+
+    /// The order is home, the spare, and the rest of the list after that. It is away only at the spare.
+    fn place_of(&self, retries: u8) -> u32 {
+        (u32::from(retries) + u32::from(self.address != 0)) % u32::from(self.paths.addresses.max(1))
+    }
+
+    /// The least time from a packet on `path` to its retry. A thief who is nearer than home must not have the reports
+    /// before home can object.
+    pub fn patience_with(&self, path: Path) -> Duration {
+        self.lease.patience() * u32::from(path.address == 0 && self.paths.addresses > 1)
+    }
+
+    /// Whether an answer may be acted on. Its packet was `sent` by `path`, and it `came_from_home` or did not.
+    pub fn believes(
+        &mut self,
+        (path, sent): (Path, Duration),
+        came_from_home: bool,
+        now: Duration,
+    ) -> bool {
+        // A copy tells a thief enough to answer its first try too.
+        let is_homes = path.address == 0 && came_from_home;
+        let is_believed = self.paths.addresses <= 1
+            || !self.lease.has_objection(now) && (is_homes || self.lease.covers(sent, now));
+        self.lease.on_answer(is_believed, now);
+        if is_believed && is_homes {
+            self.lease.on_home_answered(sent);
+        }
+        is_believed
     }
 
     /// The path for a datagram that follows so many unanswered ones. Each address has its turn from one port, and then from the next.
@@ -153,8 +220,7 @@ impl Steering {
         if self.spare == 0 && count > 1 {
             self.spare = rng.random_range(1..count);
         }
-        // The order is home, the spare, and the rest of the list after that. It is away only at the spare.
-        let address = match (u32::from(retries) + u32::from(self.address != 0)) % u32::from(count) {
+        let address = match self.place_of(retries) {
             0 => 0,
             nth => 1 + (u32::from(self.spare) + nth - 2) % u32::from(count - 1),
         };
@@ -211,6 +277,7 @@ impl Steering {
 
     pub fn on_round_trip(&mut self, took: Duration) {
         self.is_slow = took >= SLOW_FROM;
+        self.lease.is_link_slow = self.is_slow;
     }
 
     pub fn is_trying_home(&self) -> bool {
@@ -233,6 +300,7 @@ impl Steering {
             return;
         }
         (self.unheard, self.is_moving_on) = (0, false);
+        self.lease.begin_silence(now);
         let home_failed_again = core::mem::take(&mut self.is_trying_home);
         if path.address != 0 && self.address == 0 {
             let stay_s = match home_failed_again {

@@ -23,6 +23,14 @@ const OUT_OF_COVERAGE_WAIT: Duration = Duration::from_secs(240);
 /// No wait grows after this many failures.
 const LONGEST_FROM: u8 = 160;
 
+/// From a late ack to the handshake that it draws. After a mere stall, a retry is answered in time by then, and calls that off.
+pub(crate) const HANDSHAKE_AFTER: Duration = Duration::from_secs(2);
+
+/// A round trip longer than this is mostly queue, and retries may be what fills that.
+const QUEUED_FROM: Duration = Duration::from_secs(1);
+/// A longer one counts as this. Retries are by then too rare to fill a link, and each loss costs as long.
+const LONGEST_QUEUE: Duration = Duration::from_secs(16);
+
 /// A slow spell is forgotten within this long, however few packets follow it.
 pub(crate) const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
 
@@ -37,6 +45,8 @@ pub(crate) struct RoundTrip {
     sampled_at_s: u16,
     /// The round trip of a link that is too slow to give samples, or 0.
     slow_s: u8,
+    /// The last round trip, believed or not, if it was [long](QUEUED_FROM). Each loss halves it.
+    queued_ms: u16,
 }
 
 impl RoundTrip {
@@ -59,6 +69,29 @@ impl RoundTrip {
             self.deviation_us = towards(self.deviation_us, first_deviation_us);
         }
         (self.sampled_at_s, self.slow_s) = (now.as_secs() as u16, 0);
+    }
+
+    /// Any packet has had its first answer.
+    pub fn on_answer(&mut self, took: Duration) {
+        self.queued_ms = took.min(LONGEST_QUEUE).as_millis() as u16 * u16::from(took > QUEUED_FROM);
+    }
+
+    pub fn is_queued(self) -> bool {
+        Duration::from_millis(self.queued_ms.into()) > QUEUED_FROM
+    }
+
+    pub fn on_loss(&mut self) {
+        self.queued_ms /= 2;
+    }
+
+    /// Nothing is sent again sooner than this, or it would only join the queue that its first try is still in. So a fleet
+    /// offers a shared link little more than its reports, however deep the queue. See `journal/bug-4002-retries-kept-a-shared-link-full.md`.
+    pub fn least_wait(self, rng: &mut impl Rng) -> Duration {
+        let queued = Duration::from_millis(self.queued_ms.into());
+        match self.is_queued() {
+            true => queued * 5 / 4 + up_to(queued / 4, rng),
+            false => Duration::ZERO,
+        }
     }
 
     pub fn slow(self) -> Duration {

@@ -77,7 +77,7 @@ impl Uplink {
         }
     }
 
-    /// Waits at most `wait` for a datagram, and gives its length and the path that it came by.
+    /// Waits at most `wait` for a datagram, and gives its length and the path that it came by. A stranger's is beyond the list.
     pub fn receive(
         &mut self,
         buffer: &mut [u8],
@@ -102,7 +102,7 @@ impl Uplink {
             match udp.recv_from(buffer) {
                 Ok((len, from)) => {
                     let listed = self.addresses.iter().position(|it| *it == from);
-                    let address = listed.map_or(path.address, |it| it as u8);
+                    let address = listed.map_or(u8::MAX, |it| it as u8);
                     return Ok(Some((len, Path { address, ..*path })));
                 }
                 Err(error) if is_passing(&error) => {}

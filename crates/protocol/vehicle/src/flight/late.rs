@@ -27,6 +27,7 @@ impl Flight {
         let may_copy = self.steering.paths().copies_early
             && is_one_packet
             && !was_lately_refused
+            && !self.round_trip.is_queued()
             && (self.silence, self.refusals) == (Backoff::NONE, Backoff::NONE)
             && (oldest.is_urgent || !self.crowding.is_crowded())
             && !self.is_filling
@@ -39,7 +40,8 @@ impl Flight {
                 self.steering.is_trying_home(),
             )
         };
-        Some(oldest.sent_at + may_copy.then(wait)??)
+        let least = self.steering.patience_with(oldest.path);
+        Some(oldest.sent_at + may_copy.then(wait)??.max(least))
     }
 
     /// Call it when the packet at `index` has been answered. Says whether the network seems to have lost one before it.
@@ -58,7 +60,8 @@ impl Flight {
         }
         if packet.is_first_try {
             self.copies.sample(now.saturating_sub(packet.sent_at));
-            self.overtaken = None;
+            // Home's answer may yet come, and is the only way to learn that it is so much further off.
+            (self.overtaken).take_if(|it| it.packet.path.address != 0 || packet.path.address == 0);
         } else if was_lost {
             if was_copied {
                 self.copies.refund(!is_news);
@@ -89,7 +92,11 @@ impl Flight {
             if it.was_refunded {
                 self.copies.undo_refund();
             }
-            self.copies.sample(now.saturating_sub(it.packet.sent_at));
+            let took = now.saturating_sub(it.packet.sent_at);
+            self.copies.sample(took);
+            if it.packet.path.address == 0 {
+                self.steering.lease.on_home_round_trip(took);
+            }
             self.steering.worked(it.packet.path, now);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! It works in *rounds*. A round asks at once for all that is missing, so a command takes one round trip however long it is.
 
-use core::{ops::Range, time::Duration};
+use core::{mem, ops::Range, time::Duration};
 
 use rand::Rng;
 use wire::{Header, MAX_DATAGRAM_BYTES, MAX_ENVELOPE_BYTES, PIECE_OVERHEAD_BYTES, Piece, Waiting};
@@ -124,8 +124,9 @@ impl Exchange {
             self.rounds_in_vain = self.rounds_in_vain.saturating_add(1);
             self.round_began = now;
             let wait = self.silence.wait_in_silence(round_trip.timeout(), rng);
+            let wait = wait.max(round_trip.least_wait(rng));
             self.next_round = now + wait.max(round_trip.slow() * 5 / 4);
-            self.path = steering.path(self.silence.count(), now, rng);
+            self.path = steering.packet_path(self.silence.count(), now, rng);
             self.silence.fail();
             self.unasked = bits(0..length.div_ceil(BLOCK_BYTES)) & !self.have;
             // One short packet a round, so that on a slow path each is still remembered when its answer comes.
@@ -174,6 +175,14 @@ impl Exchange {
 
     pub fn go_again(&mut self) {
         (self.next_round, self.unasked) = (Duration::ZERO, 0);
+    }
+
+    /// Whatever silence has earned is forgotten.
+    pub fn hurry(&mut self) {
+        if mem::take(&mut self.silence) != Backoff::NONE {
+            self.rounds_in_vain = 0;
+            self.go_again();
+        }
     }
 
     pub fn pause(&mut self, retry_ms: u16, now: Duration, rng: &mut impl Rng) {

@@ -227,6 +227,8 @@ impl<S: InboxStore> Inbox<S> {
                         }
                     } else if let Outcome::Busy { retry_ms, .. } = ack.outcome {
                         self.exchange.pause(retry_ms, now, rng);
+                    } else if !self.believes(vehicle, &asked, now) {
+                        // It is asked again.
                     } else if vehicle.on_mail_refused(&header, ack, now, rng) {
                         self.exchange.go_again();
                     }
@@ -349,6 +351,9 @@ impl<S: InboxStore> Inbox<S> {
         let reply = sealed.open(&key, scratch).ok()?;
         self.exchange.forget(&asked.header);
         vehicle.steering().worked(asked.path, now);
+        if !self.believes(vehicle, &asked, now) {
+            return Some(None);
+        }
         let doubt = if asked.is_late(now) {
             vehicle.on_late_mail_reply(now - asked.sent_at);
             let doubt = (self.exchange.late).map_or(Doubt::new(&asked.header, now), |it| it.0);
@@ -371,6 +376,22 @@ impl<S: InboxStore> Inbox<S> {
         };
         self.exchange.late = doubt.map(|it| (it, said));
         Some(doubt.is_none().then_some(said))
+    }
+
+    /// As for an ack, an answer counts only if no removed server can have made it.
+    fn believes<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        asked: &exchange::Asked,
+        now: Duration,
+    ) -> bool {
+        let only_home_has_heard = self.exchange.asked().all(|it| it.path.address == 0);
+        let sent = (asked.path, asked.sent_at);
+        let is_believed = vehicle.steering().believes(sent, only_home_has_heard, now);
+        if !is_believed {
+            self.exchange.hurry();
+        }
+        is_believed
     }
 
     /// If the store fails, it is as if the reply had been lost.

@@ -13,10 +13,11 @@ use rand::CryptoRng;
 use wire::{AckNonce, Epoch, Grant, Header, KeyId, Outcome, PrivateKey, Waiting};
 
 use super::{HANDSHAKE_SPREAD, NO_HOLE, Stage, Vehicle, kept};
-use crate::{Acked, Outbox, collections::boxed, timing::up_to};
-
-/// After a mere stall, a retry is answered in time by then, and calls the handshake off.
-const HANDSHAKE_AFTER: Duration = Duration::from_secs(2);
+use crate::{
+    Acked, Outbox,
+    collections::boxed,
+    timing::{HANDSHAKE_AFTER, up_to},
+};
 
 pub(super) struct LateAck {
     answers: Header,

@@ -107,6 +107,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let longest = match (is_opening, self.flight.mtu.is_testing()) {
             (true, _) if opens_at.is_none() => 0,
             (true, _) => limit - PACKET_OVERHEAD_BYTES - OPENING_EXTRAS_BYTES,
+            (false, _) if self.flight.is_searching(now) && !self.has_urgent() => 0,
             (false, true) => limit - PACKET_OVERHEAD_BYTES - self.pointer_bytes(),
             (false, false) => usize::MAX,
         };
@@ -226,6 +227,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             is_urgent,
             is_lone: reports == 1 && !is_opening,
             prefaces,
+            was_answered: false,
             was_refused: false,
             load: Default::default(),
             role: Default::default(),

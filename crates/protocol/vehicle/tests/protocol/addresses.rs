@@ -232,11 +232,18 @@ fn a_removed_server_at_a_further_address_cannot_call_off_the_handshake_that_home
         let mut world = World::connected(1, HOUR).with_paths(Paths::new(2, Ports::Fixed));
         world.report_every(secs(5), 8);
         world.group.rekey_fresh(world.now);
+        // Home's hint comes only after the copy has gone.
         world.link.is_dead = Some(|path| path.address != 0);
+        world.link.extra = ms(50);
         world.push(100);
         while world.sent.last().unwrap().path.address == 0 {
             world.run_for(ms(1));
         }
+        while !world.events.contains(&Event::Hinted) {
+            world.run_for(ms(1));
+        }
+        world.link.extra = ms(0);
+        assert_eq!(world.vehicle.pending(), 1);
 
         let answered = world.sent.iter().rfind(|it| it.path.address == address);
         let Sent::Packet { header, expected } = answered.unwrap().what else {
@@ -246,7 +253,7 @@ fn a_removed_server_at_a_further_address_cannot_call_off_the_handshake_that_home
         let forged = ack(expected, None, &Extras::default(), &key);
         // The world would fail the test if it saw this taken.
         let taken = (world.vehicle).handle_datagram(world.now, &mut world.rng, &forged);
-        assert!(matches!(taken, Ok(Event::Acked(_))));
+        assert!(matches!(taken, Ok(Event::Ignored(_))));
         world.run_for(secs(1));
 
         let is_welcome = |it: &Event| matches!(it, Event::Welcomed { .. });

@@ -1,5 +1,9 @@
 //! Vehicles that share a full network do not keep it full with their retries.
 
+use std::time::Duration;
+
+use wrenfield_vehicle::{Paths, Ports};
+
 use crate::world::{HOUR, Link, World, ms, secs};
 
 const VEHICLES: usize = 100;
@@ -80,4 +84,58 @@ fn one_outage_is_not_taken_for_a_crowd_though_refusals_break_its_silence() {
 
         assert_eq!(world.group.session.position.next, before + 1, "seed {seed}");
     }
+}
+
+/// The vehicles share an uplink that is twice as wide as they need, with a queue of this length, and it is out for a while.
+/// Gives the seconds from its return until no more reports wait than in calm.
+fn seconds_to_clear(paths: Paths, queue: Duration, outage_s: usize) -> Option<usize> {
+    let new = |it| World::connected(it, HOUR).with_paths(paths);
+    let mut worlds = Vec::from_iter((0..VEHICLES as u64).map(new));
+    let (radio, mut is_free_at) = (Some((53, queue)), Duration::ZERO);
+    let outage = 25..25 + outage_s;
+    for step in 0..(outage.end + 180) * 20 {
+        let second = step / 20;
+        worlds[step % VEHICLES].push(100);
+        for world in &mut worlds {
+            world.link = match outage.contains(&second) {
+                true => Link::DOWN,
+                false => Link {
+                    radio,
+                    ..Link::default()
+                },
+            };
+            world.radio_is_free_at = is_free_at;
+            world.run_for(ms(50));
+            is_free_at = world.radio_is_free_at;
+        }
+        let held = worlds.iter().map(|it| it.vehicle.pending()).sum::<usize>();
+        if second >= outage.end && held <= VEHICLES / 10 {
+            worlds.iter_mut().for_each(World::assert_all_saved_once);
+            return Some(second - outage.end);
+        }
+    }
+    None
+}
+
+/// Bug 4002.
+#[test]
+fn vehicles_that_share_a_link_let_its_queue_drain_however_deep_it_is() {
+    let mut worst = Vec::new();
+    for paths in [Paths::AS_IN_0_3, Paths::new(4, Ports::Several)] {
+        for (queue_s, outage_s) in [
+            (1, 20),
+            (3, 20),
+            (5, 20),
+            (9, 20),
+            (15, 20),
+            (40, 20),
+            (5, 60),
+            (15, 60),
+        ] {
+            let took = seconds_to_clear(paths, secs(queue_s), outage_s);
+            println!("{paths:?}, a queue of {queue_s} s, out for {outage_s} s: {took:?}");
+            worst.push(took.unwrap_or(usize::MAX));
+        }
+    }
+    assert!(worst.iter().all(|it| *it <= 120), "{worst:?}");
 }

@@ -22,6 +22,7 @@ mod radio_bill;
 mod radios;
 mod rekeys;
 mod roots;
+mod thieves;
 mod times;
 mod urgent;
 mod world;

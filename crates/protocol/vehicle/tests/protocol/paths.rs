@@ -41,7 +41,7 @@ fn the_first_copies_get_round_any_dark_site_or_any_two() {
             world.assert_all_saved_once();
             assert!(world.longest_wait() <= ms(most_ms), "{:?}", world.waits);
             let wasted = world.sent.len() - 40;
-            assert!(wasted <= 3 + 4, "{wasted}: one for each try of home");
+            assert!(wasted <= 3 + 20, "{wasted}: one for each try of home");
         }
     }
 }
@@ -89,8 +89,8 @@ fn a_report_that_falls_due_among_copies_goes_by_the_path_that_answers() {
 }
 
 #[test]
-fn it_is_home_again_within_30_s_of_homes_return_and_within_2_after_a_mere_loss() {
-    for (reports_while_dead, most) in [(1, secs(2)), (20, secs(30))] {
+fn it_is_home_again_within_4_s_of_homes_return_and_within_2_after_a_mere_loss() {
+    for (reports_while_dead, most) in [(1, secs(2)), (20, secs(4))] {
         let mut world = settled(1, FOUR_ADDRESSES);
         world.link.is_dead = Some(|it| it.address == 0);
         world.report_every(secs(1), reports_while_dead);
@@ -168,16 +168,17 @@ fn it_goes_on_trying_every_path_however_long_it_hears_nothing() {
 }
 
 #[test]
-fn a_handshake_steps_round_too_and_its_first_packet_follows_it() {
+fn a_handshake_steps_round_too_and_its_packet_follows_once_home_has_had_two_chances() {
     for seed in 0..10 {
         let mut world = World::new(seed, HOUR).with_paths(FOUR_ADDRESSES);
         world.link.is_dead = Some(|it| it.address != 2);
         world.group.wants_cookies = true;
         world.push(100);
 
-        assert!(world.drain() < secs(3));
-        let mut packets = world.sent.iter().filter(|it| it.what != Sent::Hello);
-        assert!(packets.all(|it| it.path.address == 2));
+        assert!(world.drain() < ms(3000 + 2 * 800));
+        let packets = world.sent.iter().filter(|it| it.what != Sent::Hello);
+        let addresses = Vec::from_iter(packets.map(|it| it.path.address));
+        assert_eq!(addresses, [0, 0, 2, 2]);
     }
 }
 

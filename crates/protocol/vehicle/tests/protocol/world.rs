@@ -28,6 +28,10 @@ pub const fn secs(count: u64) -> Duration {
 #[derive(Clone, Copy, Default)]
 pub struct Link {
     pub extra: Duration,
+    /// On top of that, to and from the first address.
+    pub extra_to_home: Duration,
+    /// Longer datagrams reach only the other addresses.
+    pub is_too_long_for_home: Option<usize>,
     pub jitter: Duration,
     /// The mean of a further delay that is exponential, as a radio's own retries are.
     pub tail: Duration,
@@ -54,6 +58,8 @@ pub const HEADERS_BYTES: usize = 28;
 impl Link {
     pub const AWFUL: Self = Self {
         extra: ms(0),
+        extra_to_home: ms(0),
+        is_too_long_for_home: None,
         jitter: ms(40),
         tail: ms(0),
         is_dead: None,
@@ -89,6 +95,8 @@ pub struct World {
     pub now: Duration,
     pub link: Link,
     pub group: Group,
+    /// It answers at the second address.
+    thief: Option<Group>,
     pub vehicle: Vehicle<MemoryOutbox>,
     pub pushed: Vec<Vec<u8>>,
     pushed_urgent: Vec<Vec<u8>>,
@@ -103,7 +111,7 @@ pub struct World {
     pub waits: Vec<Duration>,
     pub rng: ChaCha8Rng,
     seed: u64,
-    radio_is_free_at: Duration,
+    pub radio_is_free_at: Duration,
     waiting: VecDeque<(Duration, Vec<u8>)>,
     travelling: BTreeMap<(Duration, u64), (Towards, Path, Vec<u8>)>,
     paths: Paths,
@@ -122,6 +130,7 @@ impl World {
             link: Link::default(),
             vehicle: Vehicle::new(group.enroll(), MemoryOutbox::new(usize::MAX)),
             group,
+            thief: None,
             pushed: Vec::new(),
             pushed_urgent: Vec::new(),
             made_at: BTreeMap::new(),
@@ -158,6 +167,11 @@ impl World {
         self.paths = paths;
         self.vehicle.set_paths(paths);
         self
+    }
+
+    /// From now on the second address leads to a copy of the group as it is, if it rekeys hourly and has had no fresh rekey.
+    pub fn steal_a_server(&mut self) {
+        self.thief.insert(Group::new(self.seed, HOUR)).session = self.group.session.clone();
     }
 
     pub fn push(&mut self, length: usize) {
@@ -367,6 +381,12 @@ impl World {
             .filter(|_| arrival == Some(due))
             .map(|it| it.remove());
         let replies: Vec<Reply> = match arrived {
+            Some((Towards::Group, path @ Path { address: 1, .. }, bytes))
+                if let Some(thief) = &mut self.thief =>
+            {
+                self.return_path = path;
+                thief.receive(&bytes, due)
+            }
             Some((Towards::Group, path, bytes)) => {
                 self.return_path = path;
                 let busy_ms = self.group.busy_ms;
@@ -407,6 +427,11 @@ impl World {
         if self.link.is_dead.is_some_and(|is_dead| is_dead(path)) {
             return;
         }
+        let is_home = path.address == 0;
+        if is_home && (self.link.is_too_long_for_home).is_some_and(|it| bytes.len() > it) {
+            return;
+        }
+        let extra = extra + self.link.extra_to_home * u32::from(is_home);
         let mut leaves_at = self.now;
         if let (Towards::Group, Some((kbit_s, queue))) = (towards, self.link.radio) {
             if self.radio_is_free_at > self.now + queue {
