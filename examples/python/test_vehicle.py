@@ -332,6 +332,23 @@ class Rules(unittest.TestCase):
         self.assertEqual(self.body_of(preface)[:12], b"\0\1\x86\x08" + age + b"\0\0\0\1")
         self.assertEqual(len(report.datagram), 256)
 
+    def test_a_report_goes_bare_only_by_the_way_that_its_preface_took(self):
+        self.setUp(addresses=3)
+        vehicle = self.emptied()
+        vehicle.push(Random(1).randbytes(700), now=0)
+        prefaced, bare = None, 0
+        for now in range(1000, 1100):
+            if not vehicle.poll(now):
+                continue
+            packet = vehicle.ticket.remembered[-1]
+            if len(packet.datagram) == 738:
+                self.assertEqual(vehicle.way, prefaced)
+                bare += 1
+            elif len(packet.datagram) <= 256:
+                prefaced = vehicle.way if packet in vehicle.ticket.prefaces else prefaced
+                self.answer(packet, saved(START), now + 0.1, vehicle.way)
+        self.assertGreater(bare, 1)
+
     def test_after_a_reboot_a_backlog_still_leads_to_the_newest(self):
         old = self.emptied()
         old.push(Random(1).randbytes(1024), now=0)

@@ -49,7 +49,7 @@ class Ticket:
     packets_sent: int = 0
     remembered: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
     prefaces: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
-    prefaced: int = -1  # the last sequence number whose preface has been answered
+    prefaced: tuple = (-1, Way())  # the last preface to be answered: its sequence number, and its way
     ways: dict = field(default_factory=dict)  # by the numbers of the remembered packets
     had_late_ack: bool = False  # since the last welcome, or the last ack in time
     late: tuple | None = None  # an answer that came before the next hello is made: its packet, and its body
@@ -207,8 +207,11 @@ class Vehicle:
                 and not self._believes(ack.answers, way, now)
             ):
                 return None
-            if ack and ack.answers in self.ticket.prefaces and self.ticket.prefaced < ack.answers.first:
-                self.ticket.prefaced, self._packets = ack.answers.first, Backoff(wait_s=self._first_retry_s)
+            if ack and ack.answers in self.ticket.prefaces:
+                self.ticket.prefaces.remove(ack.answers)
+                if self.ticket.prefaced[0] <= ack.answers.first:
+                    self.ticket.prefaced = ack.answers.first, self.ticket.ways[ack.answers.number]
+                    self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
             if ack and now <= ack.answers.ack_key_ends:
                 self._on_ack(ack, now)
                 return self._list_request(now) if ack.outcome == Outcome.SAVED else None
@@ -321,7 +324,7 @@ class Vehicle:
             if reports and not is_urgent:
                 extras = self._overtaken_by(start.next + sent - 1, reports[-1])
         has_place, preface = is_urgent, []
-        if ticket.opened_at is not None and len(reports) == 1 and ticket.prefaced != start.next:
+        if ticket.opened_at is not None and len(reports) == 1 and ticket.prefaced != (start.next, self.way):
             preface = self._preface(start.next, reports[0], is_urgent, now)
         if preface:  # The report counts as sent, so that no other takes its place.
             reports, extras, is_urgent = [], preface, False

@@ -138,7 +138,7 @@ void wrenfield_declare(wrenfield_vehicle *vehicle, uint16_t supports);
 wrenfield_status wrenfield_set_extras(wrenfield_vehicle *vehicle, const wrenfield_extra *extras, size_t count);
 
 /* Writes the next datagram for the group's UDP address, and returns its length, or 0 if none is due.
- * `now_ms` is any clock that never goes back. It should run on during sleep. */
+ * `now_ms` is any clock that never goes back within a boot, from any origin. It should run on during sleep. */
 size_t wrenfield_poll_transmit(wrenfield_vehicle *vehicle, uint64_t now_ms,
                                uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES]);
 

@@ -57,6 +57,7 @@ pub unsafe extern "C" fn wrenfield_init_inbox(
             // SAFETY: the caller has given it to us.
             unsafe { inbox.cast().write(opened) };
             vehicle.inbox = Attached(Some(inbox.cast()));
+            date_the_inbox(vehicle);
             Status::Ok
         }
         Err(error) => error.into(),
@@ -151,16 +152,20 @@ pub extern "C" fn wrenfield_inbox_is_idle(vehicle: &Vehicle) -> bool {
 pub extern "C" fn wrenfield_set_date(vehicle: &mut Vehicle, now_ms: u64, date_ms: u64) {
     let date = Duration::from_millis(date_ms);
     vehicle.logic.set_date(date, Duration::from_millis(now_ms));
-    if let Some(inbox) = vehicle.inbox.get_mut() {
-        inbox.set_date(date_ms, Duration::from_millis(now_ms));
-    }
+    vehicle.date_ms = Some((date_ms, now_ms));
+    date_the_inbox(vehicle);
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_set_steady_date(vehicle: &mut Vehicle, now_ms: u64, date_ms: u64) {
     let date = Duration::from_millis(date_ms);
     (vehicle.logic).set_steady_date(date, Duration::from_millis(now_ms));
-    if let Some(inbox) = vehicle.inbox.get_mut() {
+    vehicle.date_ms = Some((date_ms, now_ms));
+    date_the_inbox(vehicle);
+}
+
+fn date_the_inbox(vehicle: &mut Vehicle) {
+    if let Some((inbox, (date_ms, now_ms))) = vehicle.inbox.get_mut().zip(vehicle.date_ms) {
         inbox.set_date(date_ms, Duration::from_millis(now_ms));
     }
 }

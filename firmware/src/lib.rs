@@ -17,7 +17,7 @@ use platform::Platform;
 use private_key::Key;
 use vehicle::{
     Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outcome, Path, Paths, Ports,
-    PushError,
+    PushError, ReceiveError,
 };
 
 /// What a `wrenfield_vehicle` really is.
@@ -25,6 +25,8 @@ pub struct Vehicle {
     logic: vehicle::Vehicle<FlashOutbox<Platform>, Key>,
     platform: Platform,
     inbox: inbox::Attached,
+    /// The last date that it was given, and when, in case its inbox comes later.
+    date_ms: Option<(u64, u64)>,
     addresses: addresses::Attached,
     /// At the last renumbering.
     was_group_behind: bool,
@@ -110,6 +112,7 @@ pub extern "C" fn wrenfield_init(
         logic: vehicle::Vehicle::new(credentials, outbox),
         platform: *platform,
         inbox: inbox::Attached::default(),
+        date_ms: None,
         addresses: addresses::Attached::default(),
         was_group_behind: false,
     });
@@ -260,17 +263,15 @@ pub unsafe extern "C" fn wrenfield_receive_on(
     let datagram = unsafe { slice_at(datagram, length) };
     let now = Duration::from_millis(now_ms);
     let (logic, rng) = (&mut vehicle.logic, &mut vehicle.platform);
-    let mut inbox = vehicle.inbox.get_mut();
-    match (inbox.as_mut()).map(|it| it.handle_datagram(logic, now, rng, datagram)) {
-        Some(Ok(true)) => return Status::Ok,
-        Some(Err(error)) => return error.into(),
-        Some(Ok(false)) | None => {}
-    }
-    let event = logic.handle_datagram_on(path.copied(), now, rng, datagram);
-    if let (Some(inbox), Ok(event)) = (inbox, &event) {
-        inbox.handle_event(event);
-        inbox.settle(logic, now);
-    }
+    let event = match vehicle.inbox.get_mut() {
+        Some(inbox) => match inbox.receive(logic, path.copied(), now, rng, datagram) {
+            Ok(Some(event)) => Ok(event),
+            Ok(None) => return Status::Ok,
+            Err(ReceiveError::Inbox(error)) => return error.into(),
+            Err(ReceiveError::Outbox(error)) => Err(error),
+        },
+        None => logic.handle_datagram_on(path.copied(), now, rng, datagram),
+    };
     if let (Some(addresses), Ok(event)) = (vehicle.addresses.get_mut(), &event)
         && addresses.book.handle(logic, datagram, event, now)
     {

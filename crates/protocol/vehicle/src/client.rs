@@ -9,7 +9,7 @@ use std::{
 use wire::{AddressList, BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
 
 use crate::{
-    Acked, Event, FileStore, Inbox, Outbox, Outcome, PushError, Renumbered, Vehicle,
+    Acked, Event, FileStore, Inbox, Outbox, Outcome, PushError, ReceiveError, Renumbered, Vehicle,
     host_addresses::HostAddresses, host_clock::HostClock, uplink::Uplink,
 };
 
@@ -326,20 +326,20 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             None => Ok(None),
             Some((len, path)) => {
                 let (now, datagram) = (self.started.elapsed(), &buffer[..len]);
-                if let Some(inbox) = &mut self.inbox
-                    && (inbox.handle_datagram(&mut self.vehicle, now, rng, datagram))
-                        .map_err(ClientError::Inbox)?
-                {
-                    return Ok(None);
-                }
-                let event = self
-                    .vehicle
-                    .handle_datagram_on(Some(path), now, rng, datagram);
-                if let (Some(inbox), Ok(event)) = (&mut self.inbox, &event) {
-                    inbox.handle_event(event);
-                    inbox.settle(&self.vehicle, now);
-                }
-                let event = event.map_err(ClientError::Outbox)?;
+                let (vehicle, path) = (&mut self.vehicle, Some(path));
+                let event = match &mut self.inbox {
+                    Some(inbox) => inbox.receive(vehicle, path, now, rng, datagram),
+                    None => (vehicle
+                        .handle_datagram_on(path, now, rng, datagram)
+                        .map(Some))
+                    .map_err(ReceiveError::Outbox),
+                };
+                let event = match event {
+                    Ok(Some(event)) => event,
+                    Ok(None) => return Ok(None),
+                    Err(ReceiveError::Inbox(error)) => return Err(ClientError::Inbox(error)),
+                    Err(ReceiveError::Outbox(error)) => return Err(ClientError::Outbox(error)),
+                };
                 let has_changed =
                     (self.addresses.book).handle(&self.vehicle, datagram, &event, now);
                 self.follow_the_list(has_changed);

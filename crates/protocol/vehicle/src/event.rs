@@ -50,7 +50,7 @@ pub enum Event {
     },
     /// Someone on the path says that the ticket has expired.
     Hinted,
-    /// A handshake found the vehicle revoked, or its key replaced. It will ask again in an hour.
+    /// A handshake or an inbox's request found the vehicle revoked, or its key replaced. It will ask again in an hour.
     Revoked,
     /// It changed nothing.
     Ignored(Ignored),

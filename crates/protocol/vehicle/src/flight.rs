@@ -59,8 +59,8 @@ pub(crate) struct Flight {
     overtaken: Option<Boxed<late::Overtaken>>,
     /// The echo and number of the last packet to go home. Its hint counts even if another address has answered first.
     last_home: Option<(u64, u16)>,
-    /// The last preface to be answered: its short sequence number, and how many reports it told of.
-    prefaced: (u16, u8),
+    /// The last preface to be answered: its short sequence number, how many reports it told of, and its path.
+    prefaced: (u16, u8, Path),
     round_trip: RoundTrip,
     silence: Backoff,
     refusals: Backoff,
@@ -128,7 +128,7 @@ impl Flight {
             copies: Copies::default(),
             overtaken: None,
             last_home: None,
-            prefaced: (0, 0),
+            prefaced: (0, 0, Path::HOME),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
             refusals: Backoff::NONE,
@@ -146,7 +146,7 @@ impl Flight {
         if self
             .packets
             .last()
-            .is_some_and(|it| it.prefaces > 0 && !self.is_prefaced(it.expected.end.next))
+            .is_some_and(|it| it.prefaces > 0 && !self.is_prefaced(it.expected.end.next, it.path))
         {
             return None;
         }
@@ -174,8 +174,10 @@ impl Flight {
         !self.retry_at.is_zero() && self.packets.last().is_some_and(spares)
     }
 
-    pub fn is_prefaced(&self, seq: u64) -> bool {
-        (seq as u16).wrapping_sub(self.prefaced.0) < self.prefaced.1.into()
+    /// Only the server that had the preface keeps it, and another path may lead to another server.
+    pub fn is_prefaced(&self, seq: u64, path: Path) -> bool {
+        let (first, count, taken) = self.prefaced;
+        (seq as u16).wrapping_sub(first) < count.into() && path == taken
     }
 
     pub fn timeout_at(&self) -> Option<Duration> {
@@ -227,16 +229,21 @@ impl Flight {
         self.silence.count().wrapping_add(self.copies.count)
     }
 
-    /// Whether the next packet only looks for an address that answers.
-    pub fn is_searching(&self, now: Duration) -> bool {
-        self.steering.will_only_probe(self.retries(), now)
+    /// The next packet's path, on which its contents depend, and the steering that [`sent`](Self::sent) is to be given with it.
+    pub fn steer(&self, now: Duration, rng: &mut impl Rng) -> (Path, Steering) {
+        let mut steering = self.steering;
+        (steering.packet_path(self.retries(), now, rng), steering)
     }
 
-    /// Returns the path that it is to take.
-    pub fn sent(&mut self, mut packet: Packet, has_backlog: bool, rng: &mut impl Rng) -> Path {
-        let retries = self.retries();
-        packet.path = self.steering.packet_path(retries, packet.sent_at, rng);
-        packet.is_first_try = retries == 0;
+    pub fn sent(
+        &mut self,
+        mut packet: Packet,
+        steering: &Steering,
+        has_backlog: bool,
+        rng: &mut impl Rng,
+    ) {
+        self.steering = *steering;
+        packet.is_first_try = self.retries() == 0;
         if packet.path.address == 0 && self.steering.paths().addresses > 1 {
             self.last_home = Some((packet.echo, packet.expected.packet_number));
         }
@@ -276,7 +283,6 @@ impl Flight {
             self.remove(0);
         }
         append(&mut self.packets, packet);
-        packet.path
     }
 
     pub fn check_timeout(&mut self, now: Duration) {
@@ -324,6 +330,13 @@ impl Flight {
             .set_slow(took * u32::from(took > ACK_KEY_LIFE));
     }
 
+    /// A packet that is not of the flight has been answered.
+    pub fn on_other_answer(&mut self, path: Path, took: Duration, now: Duration) {
+        self.steering.worked(path, now);
+        self.steering.on_round_trip(took);
+        self.round_trip.on_answer(took);
+    }
+
     pub fn is_out_of_coverage(&self) -> bool {
         self.silence.is_out_of_coverage()
     }
@@ -369,7 +382,11 @@ impl Flight {
             }
         }
         if let count @ 1.. = answered.packet.prefaces {
-            self.prefaced = (answered.packet.expected.end.next as u16, count);
+            self.prefaced = (
+                answered.packet.expected.end.next as u16,
+                count,
+                answered.packet.path,
+            );
         }
         if answered.is_too_late {
             // Nothing in it is believed, but it ends the longest waits, or a device that sleeps through them would read

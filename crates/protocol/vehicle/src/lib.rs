@@ -82,7 +82,7 @@ pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
 pub use flash::{Damage, Flash, FlashError, FlashOutbox, Geometry};
 #[cfg(feature = "std")]
 pub use inbox::{FileStore, MemoryStore};
-pub use inbox::{FinishError, FlashStore, Inbox, InboxRecord, InboxStore, Received};
+pub use inbox::{FinishError, FlashStore, Inbox, InboxRecord, InboxStore, ReceiveError, Received};
 #[cfg(feature = "std")]
 pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError, Reading};

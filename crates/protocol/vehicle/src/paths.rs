@@ -169,18 +169,9 @@ impl Steering {
         path
     }
 
-    /// Whether that will be to a further address, though its answer will not be believed. It then need carry no report.
-    pub fn will_only_probe(&self, retries: u8, now: Duration) -> bool {
-        let turn = retries - self.detours.min(retries.saturating_sub(1));
-        retries > 0
-            && self.lease.is_out_of_reach(now)
-            && !self.lease.is_sure(now)
-            && self.place_of(turn.wrapping_add(self.is_moving_on.into())) != 0
-    }
-
-    /// The order is home, the spare, and the rest of the list after that. It is away only at the spare.
-    fn place_of(&self, retries: u8) -> u32 {
-        (u32::from(retries) + u32::from(self.address != 0)) % u32::from(self.paths.addresses.max(1))
+    /// Whether an answer to the packet that is going by `path` will not be believed. It then need carry no report.
+    pub fn is_searching(&self, path: Path, now: Duration) -> bool {
+        path.address != 0 && self.lease.is_out_of_reach(now) && !self.lease.is_sure(now)
     }
 
     /// The least time from a packet on `path` to its retry. A thief who is nearer than home must not have the reports
@@ -220,7 +211,8 @@ impl Steering {
         if self.spare == 0 && count > 1 {
             self.spare = rng.random_range(1..count);
         }
-        let address = match self.place_of(retries) {
+        // The order is home, the spare, and the rest of the list after that. It is away only at the spare.
+        let address = match (u32::from(retries) + u32::from(self.address != 0)) % u32::from(count) {
             0 => 0,
             nth => 1 + (u32::from(self.spare) + nth - 2) % u32::from(count - 1),
         };

@@ -97,8 +97,9 @@ impl Exchange {
         }
     }
 
-    pub fn due_at(&self) -> Duration {
+    pub fn due_at(&self, is_link_back: bool) -> Duration {
         match self.unasked {
+            _ if is_link_back && self.silence != Backoff::NONE => self.retry_at,
             0 => self.next_round.max(self.retry_at),
             _ => self.retry_at,
         }

@@ -19,7 +19,7 @@ use wire::{
     SessionId, Waiting,
 };
 
-use crate::{Event, Outbox, Transmit, Vehicle, vehicle::Doubt};
+use crate::{Event, Outbox, Path, Transmit, Vehicle, vehicle::Doubt};
 
 /// Storage that has failed is not tried again for this long.
 const STORAGE_RETRY: Duration = Duration::from_secs(5);
@@ -52,7 +52,7 @@ const STORAGE_RETRY: Duration = Duration::from_secs(5);
 /// ```
 ///
 /// With a bare [`Vehicle`], call [`poll_transmit`](Self::poll_transmit) and [`next_deadline`](Self::next_deadline) in
-/// place of the vehicle's own. Give each datagram to [`handle_datagram`](Self::handle_datagram) first.
+/// place of the vehicle's own. Give each datagram to [`receive`](Self::receive).
 pub struct Inbox<S> {
     store: S,
     record: InboxRecord,
@@ -88,6 +88,17 @@ pub enum FinishError<E> {
     /// The inbox's storage failed.
     #[error("the inbox could not store the result: {0}")]
     Storage(E),
+}
+
+/// Whose storage failed. It is then as if the datagram had been lost.
+#[derive(Debug, thiserror::Error)]
+pub enum ReceiveError<I, O> {
+    /// The inbox's.
+    #[error("the inbox failed: {0}")]
+    Inbox(I),
+    /// An outbox's.
+    #[error("the outbox failed: {0}")]
+    Outbox(O),
 }
 
 impl<S: InboxStore> Inbox<S> {
@@ -167,7 +178,8 @@ impl<S: InboxStore> Inbox<S> {
         let its = vehicle.next_deadline();
         let awaits_a_ticket = !vehicle.is_connected() && its.is_some();
         let is_asking = !self.is_idle() && self.exchange.late.is_none();
-        let ours = (is_asking && !awaits_a_ticket).then(|| self.exchange.due_at());
+        let ours =
+            (is_asking && !awaits_a_ticket).then(|| self.exchange.due_at(vehicle.is_link_back()));
         its.into_iter().chain(ours).min()
     }
 
@@ -180,6 +192,9 @@ impl<S: InboxStore> Inbox<S> {
         out: &mut Buffer,
     ) -> Option<Transmit> {
         self.settle(vehicle, now);
+        if vehicle.take_link_is_back() {
+            self.exchange.hurry();
+        }
         if let Some((doubt, _)) = self.exchange.late {
             vehicle.ask_about(doubt, rng);
             return vehicle.poll_transmit(now, rng, out);
@@ -190,7 +205,26 @@ impl<S: InboxStore> Inbox<S> {
         (vehicle.poll_transmit(now, rng, out)).or_else(|| self.poll_request(vehicle, now, rng, out))
     }
 
-    /// Returns whether the datagram was for the inbox. If not, give it to the vehicle, and give what that makes of it
+    /// As [`Vehicle::handle_datagram_on`], for the two together. `None` if the datagram concerned only the inbox.
+    pub fn receive<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        path: Option<Path>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        datagram: &[u8],
+    ) -> Result<Option<Event>, ReceiveError<S::Error, O::Error>> {
+        if (self.take(vehicle, path, now, rng, datagram)).map_err(ReceiveError::Inbox)? {
+            return Ok(None);
+        }
+        let event = vehicle.handle_datagram_on(path, now, rng, datagram);
+        let event = event.map_err(ReceiveError::Outbox)?;
+        self.handle_event(&event);
+        self.settle(vehicle, now);
+        Ok(Some(event))
+    }
+
+    /// The first step of [`receive`](Self::receive). Returns whether the datagram concerned only the inbox. If not, give it to the vehicle, and give what that makes of it
     /// to [`handle_event`](Self::handle_event). Fails only if the store does, and then as if the datagram had been lost.
     pub fn handle_datagram<O: Outbox, K: PrivateKey>(
         &mut self,
@@ -199,9 +233,20 @@ impl<S: InboxStore> Inbox<S> {
         rng: &mut impl CryptoRng,
         datagram: &[u8],
     ) -> Result<bool, S::Error> {
+        self.take(vehicle, None, now, rng, datagram)
+    }
+
+    fn take<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        from: Option<Path>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        datagram: &[u8],
+    ) -> Result<bool, S::Error> {
         match Datagram::parse(datagram) {
             Ok(Datagram::Mail(sealed)) => {
-                let Some(said) = self.on_reply(vehicle, &sealed, now) else {
+                let Some(said) = self.on_reply(vehicle, &sealed, from, now) else {
                     return Ok(false);
                 };
                 said.map_or(Ok(()), |it| self.believe(vehicle, it, now))?;
@@ -227,13 +272,14 @@ impl<S: InboxStore> Inbox<S> {
                         }
                     } else if let Outcome::Busy { retry_ms, .. } = ack.outcome {
                         self.exchange.pause(retry_ms, now, rng);
-                    } else if !self.believes(vehicle, &asked, now) {
+                    } else if !self.believes(vehicle, &asked, from, now) {
                         // It is asked again.
                     } else if vehicle.on_mail_refused(&header, ack, now, rng) {
                         self.exchange.go_again();
                     }
                 }
-                Ok(answered.is_some())
+                // It is the vehicle that tells its caller of a revocation.
+                Ok(answered.is_some() && !vehicle.is_revoked())
             }
             Ok(Datagram::Expired { echo, key }) => {
                 let asked = self.exchange.asked().find(|it| it.echo == echo);
@@ -311,7 +357,7 @@ impl<S: InboxStore> Inbox<S> {
         rng: &mut impl CryptoRng,
         out: &mut Buffer,
     ) -> Option<Transmit> {
-        let is_due = vehicle.is_connected() && self.exchange.due_at() <= now;
+        let is_due = vehicle.is_connected() && self.exchange.due_at(false) <= now;
         let is_a_fetch = self.next_request().filter(|_| is_due)?.fetch.is_some();
         let length = if is_a_fetch { self.waiting.bytes() } else { 0 };
         let (round_trip, steering) = (vehicle.round_trip(), vehicle.steering());
@@ -342,6 +388,7 @@ impl<S: InboxStore> Inbox<S> {
         &mut self,
         vehicle: &mut Vehicle<O, K>,
         sealed: &SealedMail<'_>,
+        from: Option<Path>,
         now: Duration,
     ) -> Option<Option<Said>> {
         let (asked, key) = (self.exchange.asked())
@@ -350,8 +397,8 @@ impl<S: InboxStore> Inbox<S> {
         let scratch = &mut [0; _];
         let reply = sealed.open(&key, scratch).ok()?;
         self.exchange.forget(&asked.header);
-        vehicle.steering().worked(asked.path, now);
-        if !self.believes(vehicle, &asked, now) {
+        vehicle.on_mail_answered((asked.path, asked.sent_at), now);
+        if !self.believes(vehicle, &asked, from, now) {
             return Some(None);
         }
         let doubt = if asked.is_late(now) {
@@ -383,11 +430,14 @@ impl<S: InboxStore> Inbox<S> {
         &mut self,
         vehicle: &mut Vehicle<O, K>,
         asked: &exchange::Asked,
+        from: Option<Path>,
         now: Duration,
     ) -> bool {
-        let only_home_has_heard = self.exchange.asked().all(|it| it.path.address == 0);
+        let only_home_has_heard = || self.exchange.asked().all(|it| it.path.address == 0);
+        let from = from.filter(|it| it.address < vehicle.steering().paths().addresses);
+        let came_from_home = from.map_or_else(only_home_has_heard, |it| it.address == 0);
         let sent = (asked.path, asked.sent_at);
-        let is_believed = vehicle.steering().believes(sent, only_home_has_heard, now);
+        let is_believed = vehicle.steering().believes(sent, came_from_home, now);
         if !is_believed {
             self.exchange.hurry();
         }

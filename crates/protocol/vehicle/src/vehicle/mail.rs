@@ -17,6 +17,14 @@ use crate::{
     timing::{RoundTrip, up_to},
 };
 
+/// What one of the two has learnt, and the other has yet to act on.
+#[derive(Default)]
+pub(super) struct News {
+    pub link_is_back: bool,
+    /// The answer to a request has said so, and is about to be handed to the vehicle.
+    pub is_revoked: bool,
+}
+
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     pub(crate) fn trusted_key(&self) -> SignedHandshakeKey {
         Self::handshake_key(&self.credentials, &self.outbox)
@@ -34,6 +42,20 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     pub(crate) fn round_trip(&self) -> RoundTrip {
         self.flight.round_trip()
+    }
+
+    pub(crate) fn is_link_back(&self) -> bool {
+        self.news.link_is_back
+    }
+
+    pub(crate) fn take_link_is_back(&mut self) -> bool {
+        core::mem::take(&mut self.news.link_is_back)
+    }
+
+    /// A request that was `sent` by `path` has had its first answer.
+    pub(crate) fn on_mail_answered(&mut self, (path, sent): (Path, Duration), now: Duration) {
+        self.flight
+            .on_other_answer(path, now.saturating_sub(sent), now);
     }
 
     pub(crate) fn on_late_mail_reply(&mut self, took: Duration) {
@@ -97,7 +119,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         ack.clock.into_iter().for_each(|it| keys.advance(it, now));
         let was_early = ack.clock.is_some_and(|it| it.is_before(packet.epoch));
         match ack.outcome {
-            Outcome::Revoked => self.revoke(now, rng),
+            Outcome::Revoked => {
+                self.revoke(now, rng);
+                self.news.is_revoked = true;
+            }
             Outcome::Superseded => self.close(now + up_to(HANDSHAKE_SPREAD, rng)),
             Outcome::Stale if was_early => self.close(now),
             _ => return keys.epoch(now) != packet.epoch,

@@ -9,7 +9,7 @@ use wire::{
 };
 
 use super::{NO_HOLE, Stage, Vehicle};
-use crate::{Outbox, Sent, Transmit, flight::Packet, keys::Keys};
+use crate::{Outbox, Path, Sent, Transmit, flight::Packet, keys::Keys};
 
 /// A short packet gives its age only from this many seconds away, so that a retry costs no more bytes than the first try.
 const AWAY_WORTH_TELLING: u8 = 15;
@@ -88,6 +88,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             return None;
         };
 
+        let (path, steering) = self.flight.steer(now, rng);
         let limit = self.flight.mtu.limit(now);
         let is_falling_behind = |vehicle: &Self, sent_end| {
             let unsent = unsent.end.saturating_sub(sent_end);
@@ -107,14 +108,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let longest = match (is_opening, self.flight.mtu.is_testing()) {
             (true, _) if opens_at.is_none() => 0,
             (true, _) => limit - PACKET_OVERHEAD_BYTES - OPENING_EXTRAS_BYTES,
-            (false, _) if self.flight.is_searching(now) && !self.has_urgent() => 0,
+            (false, _) if steering.is_searching(path, now) && !self.has_urgent() => 0,
             (false, true) => limit - PACKET_OVERHEAD_BYTES - self.pointer_bytes(),
             (false, false) => usize::MAX,
         };
 
         let mut writer = PacketWriter::new(out, start.next).within(room);
         let until = (self.flight.missing()).map_or(unsent.end, |it| it.end.min(unsent.end));
-        let mut filled = self.fill(&mut writer, start, until, longest, now);
+        let mut filled = self.fill(&mut writer, start, until, longest, path, now);
         if !is_opening && self.has_urgent() && !filled.is_urgent {
             // They do not all fit before it, so it overtakes those that have not been sent.
             writer = PacketWriter::new(out, start.next).within(room);
@@ -123,6 +124,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 start,
                 unsent.end.min(self.sent_end),
                 longest,
+                path,
                 now,
             );
             let has_number = filled.end.next < self.keys.as_ref()?.seq_limit();
@@ -221,7 +223,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             bytes: len as u16,
             plain_bytes,
             sent_at: now,
-            path: Default::default(),
+            path,
             is_first_try: true,
             leads: start.next == front || is_opening,
             is_urgent,
@@ -233,7 +235,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             role: Default::default(),
         };
         let has_backlog = end.next < unsent.end && !self.has_urgent() && !needs_preface;
-        let path = self.flight.sent(packet, has_backlog, rng);
+        self.flight.sent(packet, &steering, has_backlog, rng);
         self.sent_end = self.sent_end.max(outbox_end);
         if !is_opening && keys.wants_renewal(end.next, now) {
             self.handshakes.request(now);
@@ -300,6 +302,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         start: Position,
         until: u64,
         longest: usize,
+        path: Path,
         now: Duration,
     ) -> Filled {
         let may_pack = self.may_use(Features::PACKING)
@@ -330,7 +333,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 needs_preface = is_tight
                     && may_date
                     && (age_s > 0 || self.overtaken_by(end.next, made) > 0)
-                    && !self.flight.is_prefaced(end.next);
+                    && !self.flight.is_prefaced(end.next, path);
                 let age_s = age_s * u32::from(!is_tight);
                 let bytes = it.len() + TIME_BYTES * usize::from(age_s > 0);
                 (!needs_preface && bytes <= longest && push(it, age_s))

@@ -15,18 +15,20 @@ use crate::{Clock, Outbox};
 /// No two clocks are read at one moment, so a smaller jump between dates means nothing.
 const JITTER_MS: u64 = 100;
 /// A date that is further behind the last report than this is wrong. Both may have been rounded to seconds.
-const ROUNDING_MS: u64 = 2000;
+const ROUNDING_MS: i64 = 2000;
 
 /// In seconds. A time of 0 means that none was given.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Times {
     /// What the clock said when `now` was zero. To round that would cost each report that outlives a boot up to a second.
-    at_boot_ms: u64,
+    /// It is negative if `now` began higher than the last stamp, since that may have any origin.
+    at_boot_ms: i64,
     has_met_the_outbox: bool,
     /// It has been told a date in this boot that is not behind its last report.
     has_date: bool,
     /// What the date was when `now` was zero, if that was told before it had met the outbox.
-    told_ms: Option<u64>,
+    told_ms: Option<i64>,
+    told_at_ms: u64,
     is_told_steady: bool,
     clock: Clock,
     /// The latest time that a report has, from this boot or another.
@@ -50,14 +52,14 @@ impl Times {
     }
 
     pub fn at(&self, now: Duration) -> u32 {
-        let told_ms = (self.told_ms.unwrap_or(0)).saturating_sub(self.clock.lead_ms);
-        seconds(self.at_boot_ms.max(told_ms), now)
+        let told_ms = (self.told_ms).map(|it| it.saturating_sub_unsigned(self.clock.lead_ms));
+        seconds(self.at_boot_ms.max(told_ms.unwrap_or(i64::MIN)), now)
     }
 
     /// Takes a date, as it was when `now` was zero. Nothing but the caller knows whether a jump is time that `has_passed`.
-    fn follow(&mut self, date_ms: u64, has_passed: bool) {
-        let at_boot_ms = date_ms.saturating_sub(self.clock.lead_ms);
-        let jump_ms = at_boot_ms.saturating_sub(self.at_boot_ms);
+    fn follow(&mut self, date_ms: i64, has_passed: bool) {
+        let at_boot_ms = date_ms.saturating_sub_unsigned(self.clock.lead_ms);
+        let jump_ms = at_boot_ms.saturating_sub(self.at_boot_ms).max(0) as u64;
         let passed_ms = jump_ms * u64::from(has_passed);
         if !self.has_date && at_boot_ms.saturating_add(ROUNDING_MS) >= self.at_boot_ms {
             self.clock.on_date(self.last_stamp, passed_ms);
@@ -65,15 +67,14 @@ impl Times {
         } else if jump_ms < JITTER_MS {
             return;
         }
-        self.at_boot_ms += passed_ms;
+        self.at_boot_ms = self.at_boot_ms.saturating_add_unsigned(passed_ms);
         self.clock.lead_ms += jump_ms - passed_ms;
     }
 
     /// Both times are rounded down, so a second less is never too old. Most reports then have no age, which costs no byte.
     pub fn age_of(&self, made: u32, now: Duration) -> u32 {
-        let at = Duration::from_millis(self.at_boot_ms).saturating_add(now);
-        let behind = Duration::from_millis(self.clock.behind_ms(made));
-        let by_its_clock = seconds(0, at.saturating_sub(behind));
+        let behind_ms = self.clock.behind_ms(made);
+        let by_its_clock = seconds(self.at_boot_ms.saturating_sub_unsigned(behind_ms), now);
         let age_s = by_its_clock.saturating_sub(made).saturating_sub(1);
         // A greater one means that the clock has been set since.
         age_s * u32::from(made > 0 && age_s <= Making::MAX_AGE_S)
@@ -115,17 +116,28 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     fn take_date(&mut self, date: Duration, now: Duration, is_steady: bool) {
-        let date_ms = date.saturating_sub(now).as_millis() as u64;
+        let date_ms = at_boot_ms(date, now);
         // The urgent outbox may be yet to come.
         if !self.times.has_met_the_outbox && self.times.told_ms.is_none() {
             (self.times.told_ms, self.times.is_told_steady) = (Some(date_ms), is_steady);
-            return;
+            self.times.told_at_ms = now.as_millis() as u64;
+            return self.store_a_setting();
         }
         self.date(now);
         self.follow_date(date_ms, is_steady);
     }
 
-    fn follow_date(&mut self, date_ms: u64, is_steady: bool) {
+    /// The first date is not followed until both outboxes are known. But if the clock was set, that is stored meanwhile,
+    /// or after a power cut the next boot's steady date would count the jump.
+    pub(super) fn store_a_setting(&mut self) {
+        if self.times.told_ms.is_some() && !self.times.is_told_steady && self.pending() > 0 {
+            let unsettled = self.times;
+            self.date(Duration::from_millis(unsettled.told_at_ms));
+            self.times = unsettled;
+        }
+    }
+
+    fn follow_date(&mut self, date_ms: i64, is_steady: bool) {
         // With no report to age, its clock may as well be the date, which spares a checkpoint.
         let has_reports = self.pending() > 0;
         self.times.follow(date_ms, is_steady || !has_reports);
@@ -192,9 +204,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.times.newer = ((held.end as u32).wrapping_sub(newer_from) as i32).max(0) as u32;
         let last = last.max(self.urgent_outbox().and_then(last_made));
         self.times.last_stamp = last.unwrap_or(0);
-        let at_least_ms = last.map_or(0, |it| self.times.clock.at_least_ms(it));
-        let at_boot_ms = at_least_ms.saturating_sub(now.as_millis() as u64);
-        self.times.at_boot_ms = self.times.at_boot_ms.max(at_boot_ms);
+        if let Some(last) = last {
+            let at_least = Duration::from_millis(self.times.clock.at_least_ms(last));
+            self.times.at_boot_ms = at_boot_ms(at_least, now);
+        }
     }
 
     /// For when no note has counted the reports that followed the last urgent one. Only a date can then show one to be older.
@@ -237,9 +250,18 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 }
 
+/// What a clock said when `now` was zero, given what it `says` at `now`.
+fn at_boot_ms(says: Duration, now: Duration) -> i64 {
+    match says.checked_sub(now) {
+        Some(ahead) => ahead.as_millis() as i64,
+        None => -((now - says).as_millis() as i64),
+    }
+}
+
 /// What a clock says at `now`. It is never 0.
-fn seconds(at_boot_ms: u64, now: Duration) -> u32 {
-    (at_boot_ms.saturating_add(now.as_millis() as u64) / 1000).clamp(1, u32::MAX.into()) as u32
+fn seconds(at_boot_ms: i64, now: Duration) -> u32 {
+    (at_boot_ms.saturating_add_unsigned(now.as_millis() as u64) / 1000).clamp(1, u32::MAX.into())
+        as u32
 }
 
 /// The time of the last report that has one. That is usually the very last, which spares a pass over them all.

@@ -169,6 +169,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if let Some(urgent) = self.urgent_mut().filter(|it| !it.outbox.is_empty()) {
             urgent.is_in_doubt = true;
             self.close(Duration::ZERO);
+            self.store_a_setting();
         }
         finished
     }

@@ -70,14 +70,16 @@ pub struct Session {
     pub position: Position,
     generation: Generation,
     opened_at: u64,
-    /// The same as `made`, by generation and short sequence number.
-    pub prefaces: std::collections::BTreeMap<(u64, u16), (f64, u32)>,
+    /// The same as `made`, by server, generation and short sequence number.
+    pub prefaces: std::collections::BTreeMap<(u8, u64, u16), (f64, u32)>,
+    /// The one that has the packet. Each address leads to another.
+    pub server: u8,
 }
 
 impl Session {
     fn save(&mut self, body: Body<'_>, now: Duration) -> Outcome {
         let Body { first, reports, .. } = &body;
-        let place = |nth| (self.generation.0, first.0.wrapping_add(nth));
+        let place = |nth| (self.server, self.generation.0, first.0.wrapping_add(nth));
         let made = |it: wire::Making| (now.as_secs_f64() - f64::from(it.age_s), it.overtaken_by);
         for (nth, making) in (0..).zip(body.extras.preface()) {
             self.prefaces.entry(place(nth)).or_insert(made(making));

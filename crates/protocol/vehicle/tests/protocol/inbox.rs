@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::{Command, CommandId, Envelope, Handled, MAX_DATAGRAM_BYTES, RootKey, SessionId};
 use wrenfield_vehicle::{
-    FlashError, FlashStore, Inbox, InboxRecord, MemoryOutbox, Path, Paths, Ports, Vehicle,
+    Event, FlashError, FlashStore, Inbox, InboxRecord, MemoryOutbox, Path, Paths, Ports, Vehicle,
 };
 
 use crate::{
@@ -748,4 +748,61 @@ fn a_command_is_fetched_and_finished_round_a_dead_path() {
     bench.is_dead = |it| it.address != 3;
     let envelope = bench.sign(command(2, 6000, &[8; 1024]));
     assert_eq!(bench.offer(&envelope), Some(Handled::Received));
+}
+
+/// Bug 4053.
+#[test]
+fn a_vehicle_that_is_revoked_while_it_asks_for_commands_tells_its_caller() {
+    for goes_in_steps in [false, true] {
+        let mut bench = Bench::new(1);
+        let envelope = bench.sign(command(1, 5, b"unlock"));
+        bench.offer(&envelope);
+        bench.inbox.finish(b"").unwrap();
+        let Bench {
+            group,
+            vehicle,
+            inbox,
+            now,
+            rng,
+            ..
+        } = &mut bench;
+        group.session.revoked = true;
+
+        let out = &mut [0; _];
+        let sent = inbox.poll_transmit(vehicle, *now, rng, out).unwrap();
+        let refusal = group.receive(&out[..sent.len], *now).remove(0);
+        let event = match goes_in_steps {
+            true => (!inbox.handle_datagram(vehicle, *now, rng, &refusal).unwrap())
+                .then(|| vehicle.handle_datagram(*now, rng, &refusal).unwrap()),
+            false => inbox.receive(vehicle, None, *now, rng, &refusal).unwrap(),
+        };
+        assert_eq!(event, Some(Event::Revoked));
+    }
+}
+
+/// Bug 4054.
+#[test]
+fn a_result_goes_at_once_when_the_link_is_back() {
+    let mut bench = Bench::new(1);
+    let envelope = bench.sign(command(1, 5, b"unlock"));
+    bench.offer(&envelope);
+    bench.inbox.finish(b"done").unwrap();
+    let Bench {
+        vehicle,
+        inbox,
+        now,
+        rng,
+        ..
+    } = &mut bench;
+    let out = &mut [0; _];
+    while *now < HOUR / 2 {
+        *now = inbox.next_deadline(vehicle).unwrap().max(*now);
+        inbox.poll_transmit(vehicle, *now, rng, out).unwrap();
+    }
+
+    vehicle.link_is_back();
+    assert!(inbox.next_deadline(vehicle) <= Some(*now));
+    assert!(inbox.poll_transmit(vehicle, *now, rng, out).is_some());
+    let next = inbox.next_deadline(vehicle).unwrap();
+    assert!(*now < next && next < *now + secs(1));
 }

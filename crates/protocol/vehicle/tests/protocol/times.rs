@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{Features, Position};
-use wrenfield_vehicle::{MemoryOutbox, Outbox};
+use wrenfield_vehicle::{MemoryOutbox, Outbox, Paths, Ports};
 
 use crate::world::{HOUR, Link, World, ms, secs};
 
@@ -767,4 +767,73 @@ fn a_report_that_only_just_fits_has_no_time_if_the_route_changes_after_its_prefa
     world.group.session.prefaces.clear();
     world.assert_all_saved_once();
     assert!(errors(&world)[0] >= 200.0, "it has only its arrival");
+}
+
+/// Bug 4051.
+#[test]
+fn a_report_keeps_its_time_though_its_retries_go_to_other_servers() {
+    for (addresses, halves) in [2, 3, 4]
+        .into_iter()
+        .flat_map(|it| (0..80).map(move |n| (it, n)))
+    {
+        let mut world = out_of_coverage().with_paths(Paths::new(addresses, Ports::Several));
+        world.push_dated(700);
+        world.run_for(secs(30));
+        world.push_urgent(b"here");
+        world.link = Link {
+            mtu: Some(256),
+            ..Link::default()
+        };
+        world.run_for(ms(500 * halves));
+        world.link = Link::default();
+        world.assert_all_saved_once();
+        let errors = errors(&world);
+        assert!(
+            errors.iter().all(|it| (0.0..3.1).contains(it)),
+            "{errors:?}"
+        );
+        assert_eq!(newest(&world), b"here");
+    }
+}
+
+/// Bug 4049.
+#[test]
+fn a_setting_of_the_clock_ages_no_report_though_the_power_fails_straight_after() {
+    for is_urgent in [false, true] {
+        let mut world = out_of_coverage();
+        world.vehicle.set_steady_date(HOUR, secs(0));
+        match is_urgent {
+            true => world.push_urgent(b"door open"),
+            false => world.push_dated(100),
+        }
+        world.reboot();
+        // The date comes before the urgent outbox does.
+        let urgent = world.vehicle.take_urgent_outbox().unwrap();
+        world.vehicle.set_date(2 * HOUR, secs(0));
+        world.vehicle.set_urgent_outbox(urgent).unwrap();
+        world.reboot();
+        world.vehicle.set_steady_date(2 * HOUR, secs(0));
+        return_to_coverage(&mut world);
+        assert!(
+            (0.0..2.1).contains(&errors(&world)[0]),
+            "{:?}",
+            errors(&world)
+        );
+    }
+}
+
+/// Bug 4049.
+#[test]
+fn a_now_that_begins_higher_in_a_later_boot_ages_no_report() {
+    let mut world = out_of_coverage();
+    world.push_dated(100);
+    world.reboot();
+    world.now += HOUR;
+    world.push_dated(100);
+    world.run_for(secs(20));
+    return_to_coverage(&mut world);
+
+    let errors = errors(&world);
+    assert!((3600.0..3602.1).contains(&errors[0]), "{errors:?}");
+    assert!((0.0..2.1).contains(&errors[1]), "{errors:?}");
 }

@@ -389,6 +389,7 @@ impl World {
             }
             Some((Towards::Group, path, bytes)) => {
                 self.return_path = path;
+                self.group.session.server = path.address;
                 let busy_ms = self.group.busy_ms;
                 if self.link.is_refusing.is_some_and(|it| it(path)) {
                     self.group.busy_ms = Some(150);
