@@ -14,6 +14,6 @@ and behind a load balancer no route moves.
 
 One refusal is not enough, since every election draws one or two, and a packet that goes elsewhere costs a crossing between sites.
 
-The cost falls on a vehicle with one path. Beside a site that is cut off it now retries after its timeout, of 250 ms at first, where it was told 150 ms. Both waits grow to the same 2 s.
+The cost falls on a vehicle with one path. Beside a site that is cut off it now retries after its timeout, of 250 ms at first, where it was told 150 ms. Both waits grow alike for ten minutes. After that it takes the silence for a lack of coverage, as it does a dark site's, and may add a sixth to the outage.
 
 The tests are `a_site_that_is_cut_off_is_as_silent_as_a_dark_one` in the simulation, `paths_that_only_refuse_are_left_as_dead_ones_are`, and Python's `test_an_address_that_only_refuses_is_left`.

@@ -1,6 +1,6 @@
 # Bug 4049: reports were dated an hour early
 
-Status: fixed. Found by a tester of suspected bugs. The first way was among the limits, and the second was a lead of the tester of vehicles.
+Status: fixed. Found by a tester of suspected bugs. The first way was among the limits, and the second was a lead of the tester of vehicles, which a tester of clients and connectors found again as bug 4227.
 
 | Way | Cause | Fix |
 |---|---|---|

@@ -35,6 +35,7 @@ REMEMBERED_PACKETS = 64
 HANDSHAKE_AFTER_A_LATE_ACK_S = 2
 CALM_AFTER_BUSY_S = 2
 QUEUED_FROM_S, LONGEST_QUEUE_S = 1, 16  # a longer round trip is mostly queue, which retries would fill
+LONGEST_PAUSE_S = 5  # slow answers that come together may only have met a pause
 REFUSALS_IN_AN_ELECTION = 2  # a path that gives more may be unable to reach the shard
 
 
@@ -231,6 +232,7 @@ class Vehicle:
             if not (way.address and is_doubted) and (body := self._handshake.open_welcome(datagram)):
                 if body[0] == Outcome.GRANT:
                     self._lease.on_welcome()
+                    self._queued_s = min(self._queued_s, now - self._handshake_began)
                     if not way.address:
                         self._lease.on_home_round_trip(now - self._handshake_began)
                 self._on_answer(way, now)
@@ -269,7 +271,9 @@ class Vehicle:
         self._on_answer(self.ticket.ways.get(packet.number, self.way), now)
         if packet.number not in self.ticket.answered:  # A replay says nothing of the way.
             self.ticket.answered.add(packet.number)
-            self._queued_s, self._queued_at = min(now - sent_at(packet), LONGEST_QUEUE_S), now
+            is_a_queue = self._queued_s > QUEUED_FROM_S and now >= self._queued_at + QUEUED_FROM_S
+            most_s = LONGEST_QUEUE_S if is_a_queue else max(LONGEST_PAUSE_S, self._queued_s)
+            self._queued_s, self._queued_at = min(now - sent_at(packet), most_s), now
             if self._in_flight and (wait_s := self._least_wait_s()):
                 is_late = now > packet.ack_key_ends  # so it is a welcome that will say what is left to send
                 since = now + HANDSHAKE_AFTER_A_LATE_ACK_S if is_late else sent_at(self._in_flight)
@@ -277,7 +281,7 @@ class Vehicle:
 
     def _least_wait_s(self) -> float:
         """A retry that went sooner would only join the queue that its first try is still in."""
-        return self._queued_s * random.uniform(1.25, 1.5) if self._queued_s > QUEUED_FROM_S else 0
+        return self._queued_s * random.uniform(1.25, 1.5) if self._queued_s > LONGEST_RETRY_S else 0
 
     def _believes(self, packet: wire.Packet, came_by: Way | None, now: float) -> bool:
         """Whether an answer may be acted on, since no removed server can have made it."""

@@ -156,6 +156,7 @@ impl Flight {
             || self.refusals != Backoff::NONE
             || self.gaps > 1
             || self.is_sparing()
+            || self.awaits_a_welcome()
             || self.mtu.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window.bytes();
         if self.missing().is_some() {
@@ -172,6 +173,12 @@ impl Flight {
             last.load.in_flight == 0 && last.sent_at < self.retry_at + SPARING_AFTER_BUSY
         };
         !self.retry_at.is_zero() && self.packets.last().is_some_and(spares)
+    }
+
+    /// While acks come too late, each round costs a handshake. So new reports share the next round's packet.
+    fn awaits_a_welcome(&self) -> bool {
+        let is_caught_up = |last: &Packet| last.load.in_flight == 0;
+        self.round_trip.queued() > ACK_KEY_LIFE && self.packets.last().is_some_and(is_caught_up)
     }
 
     /// Only the server that had the preface keeps it, and another path may lead to another server.
@@ -254,7 +261,7 @@ impl Flight {
         if self.round_trip.age(packet.sent_at) > FORGOTTEN_AFTER {
             self.crowding = Crowding::default();
             if self.packets.is_empty() {
-                self.round_trip.on_answer(Duration::ZERO);
+                self.round_trip.limit_queue(Duration::ZERO);
             }
         }
         packet.role = self.take_role(packet.expected.end.next);
@@ -276,8 +283,7 @@ impl Flight {
             if has_room && self.crowding.is_crowded() {
                 wait = wait.max(PATIENT_WAIT + up_to(PATIENT_WAIT / 4, rng));
             }
-            // On a slow link the ack is followed by a handshake.
-            self.timer = packet.sent_at + wait.max(self.round_trip.slow() * 5 / 2);
+            self.timer = packet.sent_at + wait.max(self.round_trip.slow() * 5 / 4);
         }
         if self.packets.len() == MAX_REMEMBERED {
             self.remove(0);
@@ -308,7 +314,11 @@ impl Flight {
         } else {
             return;
         };
-        if let Some(last) = self.packets.last().filter(|_| !self.round_trip.is_queued()) {
+        if let Some(last) = self
+            .packets
+            .last()
+            .filter(|_| !self.round_trip.outlasts_timeouts())
+        {
             self.timer = self.timer.min(last.sent_at + wait);
         }
     }
@@ -317,7 +327,7 @@ impl Flight {
     pub fn link_is_back(&mut self) {
         let was_crowded = mem::take(&mut self.crowding).is_crowded();
         self.round_trip.set_slow(Duration::ZERO);
-        self.round_trip.on_answer(Duration::ZERO);
+        self.round_trip.limit_queue(Duration::ZERO);
         if was_crowded || self.silence != Backoff::NONE || self.mtu.is_testing() {
             (self.silence, self.mtu) = (Backoff::NONE, Mtu::default());
             self.go_back();
@@ -330,11 +340,21 @@ impl Flight {
             .set_slow(took * u32::from(took > ACK_KEY_LIFE));
     }
 
+    /// A handshake has taken this long, with any retries. Its welcome came by `path`.
+    pub fn on_welcome(&mut self, path: Path, took: Duration, now: Duration) {
+        self.round_trip.limit_queue(took);
+        self.steering.lease.on_welcome();
+        self.steering.worked(path, now);
+        if path.address == 0 {
+            self.steering.lease.on_home_round_trip(took);
+        }
+    }
+
     /// A packet that is not of the flight has been answered.
     pub fn on_other_answer(&mut self, path: Path, took: Duration, now: Duration) {
         self.steering.worked(path, now);
         self.steering.on_round_trip(took);
-        self.round_trip.on_answer(took);
+        self.round_trip.on_answer(took, now);
     }
 
     pub fn is_out_of_coverage(&self) -> bool {
@@ -369,7 +389,7 @@ impl Flight {
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
         if !mem::replace(&mut self.packets[index].was_answered, true) {
-            (self.round_trip).on_answer(now.saturating_sub(answered.packet.sent_at));
+            (self.round_trip).on_answer(now.saturating_sub(answered.packet.sent_at), now);
             let oldest = self.in_flight().next().map(|it| it.sent_at);
             if let Some(sent_at) = oldest {
                 // After a late ack, it is the welcome that says what is left to send.

@@ -125,7 +125,11 @@ impl Handshakes {
     ) -> Option<Transmit> {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
         let wait = pending.silence.wait_in_silence(round_trip.timeout(), rng);
-        pending.due = now + wait.max(round_trip.slow()).max(round_trip.least_wait(rng));
+        // A hello carries no reports, and while acks come late everything waits for it. So it may go twice in a round trip.
+        pending.due = now
+            + wait
+                .max(round_trip.slow())
+                .max(round_trip.least_wait(rng) / 2);
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         pending.may_heed_busy = true;
         if pending.silence == Backoff::NONE {

@@ -1,6 +1,6 @@
 //! How long to wait before trying again. Every wait has jitter, or a fault would line the fleet up.
 
-use core::{ops::RangeInclusive, time::Duration};
+use core::{mem, ops::RangeInclusive, time::Duration};
 
 use rand::Rng;
 
@@ -30,6 +30,8 @@ pub(crate) const HANDSHAKE_AFTER: Duration = Duration::from_secs(2);
 const QUEUED_FROM: Duration = Duration::from_secs(1);
 /// A longer one counts as this. Retries are by then too rare to fill a link, and each loss costs as long.
 const LONGEST_QUEUE: Duration = Duration::from_secs(16);
+/// Or as this, while the cause may be a pause that has ended. The wait is then still within [`PATIENT_WAIT`]'s eight seconds.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// A slow spell is forgotten within this long, however few packets follow it.
 pub(crate) const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
@@ -47,6 +49,8 @@ pub(crate) struct RoundTrip {
     slow_s: u8,
     /// The last round trip, believed or not, if it was [long](QUEUED_FROM). Each loss halves it.
     queued_ms: u16,
+    /// When that ended. It wraps.
+    queued_at_ms: u16,
 }
 
 impl RoundTrip {
@@ -72,12 +76,33 @@ impl RoundTrip {
     }
 
     /// Any packet has had its first answer.
-    pub fn on_answer(&mut self, took: Duration) {
-        self.queued_ms = took.min(LONGEST_QUEUE).as_millis() as u16 * u16::from(took > QUEUED_FROM);
+    pub fn on_answer(&mut self, took: Duration, now: Duration) {
+        // The answers that a pause has held up come together, and those from a queue as far apart as their packets went.
+        let now_ms = now.as_millis() as u16;
+        let since_ms = now_ms.wrapping_sub(mem::replace(&mut self.queued_at_ms, now_ms));
+        let most = match self.is_queued() && Duration::from_millis(since_ms.into()) >= QUEUED_FROM {
+            true => LONGEST_QUEUE,
+            false => LONGEST_PAUSE.max(self.queued()),
+        };
+        self.queued_ms = took.min(most).as_millis() as u16;
+    }
+
+    /// Something has shown that the way takes no longer than this.
+    pub fn limit_queue(&mut self, most: Duration) {
+        self.queued_ms = most.as_millis().min(self.queued_ms.into()) as u16;
+    }
+
+    pub fn queued(self) -> Duration {
+        Duration::from_millis(self.queued_ms.into())
     }
 
     pub fn is_queued(self) -> bool {
-        Duration::from_millis(self.queued_ms.into()) > QUEUED_FROM
+        self.queued() > QUEUED_FROM
+    }
+
+    /// The ordinary timeout cannot allow for so long a round trip, even with its jitter.
+    pub fn outlasts_timeouts(self) -> bool {
+        self.queued() > LONGEST_WAIT * 5 / 4
     }
 
     pub fn on_loss(&mut self) {
@@ -87,8 +112,8 @@ impl RoundTrip {
     /// Nothing is sent again sooner than this, or it would only join the queue that its first try is still in. So a fleet
     /// offers a shared link little more than its reports, however deep the queue. See `journal/bug-4002-retries-kept-a-shared-link-full.md`.
     pub fn least_wait(self, rng: &mut impl Rng) -> Duration {
-        let queued = Duration::from_millis(self.queued_ms.into());
-        match self.is_queued() {
+        let queued = self.queued();
+        match self.outlasts_timeouts() {
             true => queued * 5 / 4 + up_to(queued / 4, rng),
             false => Duration::ZERO,
         }

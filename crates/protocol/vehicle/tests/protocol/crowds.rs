@@ -120,10 +120,10 @@ fn seconds_to_clear(paths: Paths, queue: Duration, outage_s: usize) -> Option<us
 /// Bug 4002.
 #[test]
 fn vehicles_that_share_a_link_let_its_queue_drain_however_deep_it_is() {
-    let mut worst = Vec::new();
     for paths in [Paths::AS_IN_0_3, Paths::new(4, Ports::Several)] {
         for (queue_s, outage_s) in [
             (1, 20),
+            (2, 20),
             (3, 20),
             (5, 20),
             (9, 20),
@@ -134,8 +134,28 @@ fn vehicles_that_share_a_link_let_its_queue_drain_however_deep_it_is() {
         ] {
             let took = seconds_to_clear(paths, secs(queue_s), outage_s);
             println!("{paths:?}, a queue of {queue_s} s, out for {outage_s} s: {took:?}");
-            worst.push(took.unwrap_or(usize::MAX));
+            // Beyond ten seconds, every round of acks costs a handshake too.
+            let most = if queue_s < 10 { 3 * outage_s } else { 180 };
+            assert!(took.is_some_and(|it| it <= most));
         }
     }
-    assert!(worst.iter().all(|it| *it <= 120), "{worst:?}");
+}
+
+#[test]
+fn a_server_that_was_paused_is_not_taken_for_a_queue() {
+    for (seed, pause_s) in (0..10).flat_map(|seed| [4, 9, 15, 30].map(|it| (seed, it))) {
+        let mut world = World::connected(seed, HOUR);
+        world.link.extra = secs(pause_s) / 2;
+        world.push(100);
+        world.transmit();
+        // Only the first try is answered, and whatever follows that is lost too.
+        world.run_for(ms(1));
+        world.link.loses_every = Some(1);
+        world.run_for(secs(pause_s) + ms(200));
+        world.report_every(secs(3), 1);
+        world.link = Link::default();
+
+        let took = world.drain();
+        assert!(took <= secs(8), "{took:?} after a pause of {pause_s} s");
+    }
 }
