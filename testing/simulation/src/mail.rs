@@ -452,7 +452,13 @@ impl World {
                         .iter()
                         .map(|it| ((session, it.heading.id), it.progress.state)),
                 );
-                let pending = commands.iter().find(|it| it.progress.state.is_pending());
+                // One that met slow clocks ends that much later. It is past its date, so it is not offered meanwhile.
+                let date = WallTime::from_unix(FOUNDED + world.now());
+                let may_linger = |it: &mail::Status| {
+                    it.heading.expires < date && world.promises.have_clocks_been_slow()
+                };
+                let pending =
+                    (commands.iter()).find(|it| it.progress.state.is_pending() && !may_linger(it));
                 let is_busy = (world.fleet[index].inbox.iter())
                     .any(|it| !it.is_idle() || it.command().is_some());
                 if world.revoked.contains(&index) || pending.is_none() && !is_busy {
