@@ -1,7 +1,9 @@
 //! AF_XDP on a veth, between two network namespaces of the test's own. It needs root and `ip`, and is skipped without.
 
 use std::{
+    fs::File,
     net::{IpAddr, SocketAddr, UdpSocket},
+    os::fd::AsRawFd,
     process::Command,
     sync::mpsc,
     thread,
@@ -87,15 +89,20 @@ fn next(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
 impl Link {
     /// It takes datagrams of 3 to 1,200 bytes that begin with a small letter.
     fn new() -> Option<Self> {
-        let link = Self::try_new();
+        Self::with_queues(2, 2)
+    }
+
+    fn with_queues(receiving: u32, sending: u32) -> Option<Self> {
+        let link = Self::try_new(receiving, sending);
         link.inspect_err(|why| eprintln!("skipped: {why}")).ok()
     }
 
-    fn try_new() -> Result<Self, String> {
+    fn try_new(receiving: u32, sending: u32) -> Result<Self, String> {
         if !unshare()
-            || !ip(
-                "link add wan numrxqueues 2 numtxqueues 2 type veth peer eth numrxqueues 2 numtxqueues 2",
-            )
+            || !ip(&format!(
+                "link add wan numrxqueues {receiving} numtxqueues {sending} type veth \
+                 peer eth numrxqueues {sending} numtxqueues {receiving}",
+            ))
         {
             return Err("it needs root, network namespaces and `ip`".into());
         }
@@ -167,6 +174,69 @@ fn a_reply_of_any_length_goes_back_the_way_that_an_authentic_datagram_came() {
             // The vehicle's kernel has verified both checksums.
             assert_eq!(next(&link.vehicle), (sent, server));
         }
+    }
+}
+
+/// Bug 4013.
+#[test]
+fn replies_leave_an_interface_that_has_fewer_queues_for_sending() {
+    let Some(mut link) = Link::with_queues(4, 1) else {
+        return;
+    };
+    let server = address(V4[0], PORT);
+    link.vehicle.send_to(b"report", server).unwrap();
+    link.await_any();
+    let datagram = link.incoming.iter().next().unwrap();
+    link.xdp.learn_from(&datagram);
+    for nth in 0..8 {
+        let mut outgoing = Outgoing::default();
+        outgoing.push(datagram.from, datagram.to, &[&[nth]]);
+        assert_eq!(link.xdp.send(&mut outgoing), 1);
+        assert_eq!(next(&link.vehicle), (vec![nth], server));
+    }
+}
+
+/// Opens one more queue of a tap named `wan`, whose driver counts them as combined channels.
+#[allow(unsafe_code)]
+fn open_tap() -> Option<File> {
+    let tap = File::options()
+        .read(true)
+        .write(true)
+        .open("/dev/net/tun")
+        .ok()?;
+    // SAFETY: zero is valid for every field, and the call takes an `ifreq` that outlives it.
+    let opened = unsafe {
+        let mut request: libc::ifreq = std::mem::zeroed();
+        request.ifr_name[..3].copy_from_slice(&b"wan".map(|it| it as _));
+        request.ifr_ifru.ifru_flags =
+            (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as _;
+        libc::ioctl(tap.as_raw_fd(), libc::TUNSETIFF, &mut request)
+    };
+    (opened == 0).then_some(tap)
+}
+
+/// Bug 4014.
+#[test]
+fn every_combined_channel_gets_a_socket() {
+    let taps = unshare().then(|| Option::<Vec<_>>::from_iter((0..4).map(|_| open_tap())));
+    let Some(taps) = taps.flatten().filter(|_| ip("link set wan up")) else {
+        return eprintln!("skipped: it needs root, network namespaces, `/dev/net/tun` and `ip`");
+    };
+    let xdp = Xdp::attach(&Options {
+        interface: "wan",
+        socket: address(V4[0], PORT),
+        addresses: &[V4[0].parse().unwrap()],
+        shapes: &[Shape {
+            first_byte: b'a'..=b'z',
+            bytes: 3..=1200,
+        }],
+    });
+    match xdp {
+        // An older tap's driver does not count its channels.
+        Err(error) if error.is_unsupported() || error.to_string().contains("count its queues") => {
+            eprintln!("skipped: {error}")
+        }
+        xdp => assert_eq!(xdp.unwrap().fds().count(), taps.len()),
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Xdp {
     // First, so that datagrams go to the socket before the queues close.
     _attachment: OwnedFd,
     queues: Vec<Queue>,
+    /// Only so many of those can send. Given a frame for any other, the kernel does nothing and reports success.
+    sending: usize,
     /// Each call begins with another queue, so that a flooded one keeps none waiting.
     next_queue: AtomicUsize,
     junk: Map,
@@ -74,8 +76,8 @@ impl Xdp {
     pub fn attach(options: &Options<'_>) -> Result<Self, Error> {
         let failed = |step| move |cause| Error { step, cause };
         let (interface, mac) = find(options.interface).map_err(failed("use that interface"))?;
-        let count = interface.queue_counts();
-        let count = count.map_err(failed("count its queues"))?.rx_count().max(1);
+        let counts = count_queues(options.interface, interface);
+        let (count, sending) = counts.map_err(failed("count its queues"))?;
         let frames = (FRAMES / count.next_power_of_two()).max(MIN_FRAMES_A_QUEUE);
         let queues = (0..count).map(|nth| Queue::open(interface, nth, frames));
         let queues: Vec<_> =
@@ -89,6 +91,7 @@ impl Xdp {
             _attachment: bpf::attach(&program, interface.0)
                 .map_err(failed("attach the XDP program"))?,
             queues,
+            sending: sending.min(count) as usize,
             next_queue: AtomicUsize::new(0),
             junk,
             last_hops: LastHops::default(),
@@ -106,7 +109,7 @@ impl Xdp {
     /// `CLOCK_BOOTTIME` reads `since_boot`.
     pub fn receive(&self, incoming: &mut Incoming, since_boot: Duration, wall: Duration) -> usize {
         incoming.arrivals.clear();
-        for queue in self.queues_in_turn() {
+        for queue in self.in_turn(&self.queues) {
             let mut is_empty = false;
             while !is_empty && incoming.arrivals.len() < BATCH {
                 let room = BATCH - incoming.arrivals.len();
@@ -154,7 +157,11 @@ impl Xdp {
             transmits, bytes, ..
         } = outgoing;
         let (before, mut kept) = (transmits.len(), 0);
-        let Some(queue) = self.queues_in_turn().next().filter(|_| before > 0) else {
+        let Some(queue) = self
+            .in_turn(&self.queues[..self.sending])
+            .next()
+            .filter(|_| before > 0)
+        else {
             return 0;
         };
         for start in (0..before).step_by(BATCH) {
@@ -189,10 +196,17 @@ impl Xdp {
         self.queues.iter().map(Queue::drops).sum()
     }
 
-    fn queues_in_turn(&self) -> impl Iterator<Item = &Queue> {
-        let first = self.next_queue.fetch_add(1, Ordering::Relaxed) % self.queues.len();
-        self.queues[first..].iter().chain(&self.queues[..first])
+    fn in_turn<'a>(&self, queues: &'a [Queue]) -> impl Iterator<Item = &'a Queue> {
+        let first = self.next_queue.fetch_add(1, Ordering::Relaxed) % queues.len();
+        queues[first..].iter().chain(&queues[..first])
     }
+}
+
+/// Those that receive, and those that send. Not every driver will say.
+fn count_queues(name: &str, index: NicIndex) -> io::Result<(u32, u32)> {
+    let listed = |_| (index.queues_from_fs()).map(|it| (it.rx_count(), it.tx_count()));
+    let (receiving, sending) = queue::counts(&CString::new(name)?).or_else(listed)?;
+    Ok((receiving.max(1), sending.max(1)))
 }
 
 fn find(name: &str) -> io::Result<(NicIndex, Mac)> {

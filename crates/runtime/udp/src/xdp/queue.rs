@@ -202,11 +202,7 @@ fn cause(error: SocketError) -> io::Error {
 
 /// `SIOCGIFHWADDR`, of `netdevice(7)`.
 pub fn ethernet_address(interface: &CStr) -> io::Result<Mac> {
-    let socket = socket2::Socket::new(Domain::UNIX, Type::DGRAM, None)?;
-    // SAFETY: every field is an integer or a raw pointer, for which zero is valid.
-    let mut request: libc::ifreq = unsafe { mem::zeroed() };
-    let room = &mut request.ifr_name[..libc::IFNAMSIZ - 1];
-    (room.iter_mut().zip(interface.to_bytes())).for_each(|(to, &from)| *to = from as _);
+    let (socket, mut request) = request_about(interface)?;
     // SAFETY: this request takes an `ifreq`, which outlives the call.
     if unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFHWADDR as _, &mut request) } < 0 {
         return Err(io::Error::last_os_error());
@@ -217,4 +213,28 @@ pub fn ethernet_address(interface: &CStr) -> io::Result<Mac> {
         libc::ARPHRD_ETHER => Ok(std::array::from_fn(|nth| address.sa_data[nth] as u8)),
         _ => Err(io::Error::other("it is not Ethernet")),
     }
+}
+
+/// How many queues receive, and how many send. A combined channel does both, and the `xdp` crate leaves those out.
+pub fn counts(interface: &CStr) -> io::Result<(u32, u32)> {
+    const ETHTOOL_GCHANNELS: u32 = 0x3c;
+    let (socket, mut request) = request_about(interface)?;
+    // A `struct ethtool_channels`: the command, four limits, and four counts.
+    let mut channels = [ETHTOOL_GCHANNELS, 0, 0, 0, 0, 0, 0, 0, 0];
+    request.ifr_ifru.ifru_data = channels.as_mut_ptr().cast();
+    // SAFETY: this request takes an `ifreq` that points to such a struct, and both outlive the call.
+    if unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let [.., receiving, sending, _other, combined] = channels;
+    Ok((receiving + combined, sending + combined))
+}
+
+fn request_about(interface: &CStr) -> io::Result<(socket2::Socket, libc::ifreq)> {
+    let socket = socket2::Socket::new(Domain::UNIX, Type::DGRAM, None)?;
+    // SAFETY: every field is an integer or a raw pointer, for which zero is valid.
+    let mut request: libc::ifreq = unsafe { mem::zeroed() };
+    let room = &mut request.ifr_name[..libc::IFNAMSIZ - 1];
+    (room.iter_mut().zip(interface.to_bytes())).for_each(|(to, &from)| *to = from as _);
+    Ok((socket, request))
 }
