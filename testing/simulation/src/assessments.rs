@@ -80,7 +80,9 @@ fn can_do_harm(fault: &Fault) -> bool {
             },
         ) => !delay.is_zero() || bytes_per_s.is_some() || *loss > 0.0,
         Fault::ResizeDisk(_, space) => space.is_some(),
-        Fault::NarrowSite(_, bytes_per_s) => bytes_per_s.is_some(),
+        Fault::NarrowSite(_, bytes_per_s) | Fault::SqueezeSite(_, bytes_per_s) => {
+            bytes_per_s.is_some()
+        }
         _ => true,
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use directory::ServerId;
+use directory::{ServerId, SiteId};
 
 use crate::{
     Fault, StoreFault,
@@ -24,6 +24,7 @@ pub(crate) enum Event {
         input: Input,
     },
     Packet(Arc<Pipe>, Packet),
+    LinkIsFree(SiteId),
     StoreRecovers(StoreFault),
     Turn(ServerId),
     ToServer {

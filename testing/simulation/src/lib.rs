@@ -38,6 +38,7 @@ mod releases;
 mod restores;
 mod rollovers;
 mod splits;
+mod squeezes;
 mod stacks;
 mod stores;
 mod storm;

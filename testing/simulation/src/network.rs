@@ -13,6 +13,7 @@ use crate::{
     World,
     event_queue::{Event, ms},
     machine::Input,
+    squeezes::Squeeze,
     uplink::Uplink,
 };
 
@@ -38,6 +39,7 @@ pub(crate) struct Network {
     /// Added to every frame that enters or leaves the site.
     pub site_delays: BTreeMap<SiteId, Duration>,
     pub site_uplinks: BTreeMap<SiteId, Uplink>,
+    pub squeezes: BTreeMap<SiteId, Squeeze>,
     /// From one server to another. A frame may queue there for any time, as it does behind a connection's window.
     pub connections: BTreeMap<(ServerId, ServerId), Uplink>,
     /// Frames to this server are lost if they have any of these secrets, and so the directory that goes with it.
@@ -182,6 +184,29 @@ impl World {
     }
 
     pub(crate) fn send_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
+        if let Some(frame) = self.squeeze(from, to, frame) {
+            self.carry_frame(from, to, frame);
+        }
+    }
+
+    pub(crate) fn carry_part_of_a_frame(&mut self, from: ServerId, to: ServerId) {
+        if self.network.cut(from, to).is_some() {
+            return;
+        }
+        let delay = self.delay_between(self.machines[&from].site, self.machines[&to].site);
+        let last_frame = self.network.busy_until.get(&(from, to)).copied();
+        let (life, input) = (self.machines[&to].life, Input::PartOfAFrame(from));
+        self.event_queue.at(
+            (self.event_queue.now + delay).max(last_frame.unwrap_or_default()),
+            Event::Input {
+                server: to,
+                life,
+                input,
+            },
+        );
+    }
+
+    pub(crate) fn carry_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
         let now = self.event_queue.now;
         let leaves = match self.network.cut(from, to) {
             Some(Cut { stalls: false, .. }) => return,

@@ -33,6 +33,7 @@ mod large_groups;
 mod last_batches;
 mod late_commands;
 mod lies;
+mod long_frames;
 mod lost_spans;
 mod mailbox_model;
 mod maintenance;

@@ -24,6 +24,10 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
     );
     assert!(tally.zones_lost > 0, "no zone was lost: {tally:?}");
     assert!(tally.floods > 0, "no backlogs met narrow links: {tally:?}");
+    assert!(
+        tally.squeezes > 0,
+        "no link narrowed amid a backlog: {tally:?}"
+    );
     assert!(tally.roots_added > 0, "no site got a root: {tally:?}");
     assert!(tally.commands > 0, "no command was done: {tally:?}");
     assert!(tally.purges > 0, "nothing was erased: {tally:?}");

@@ -361,6 +361,9 @@ impl<'p> Service<'p> {
         for (from, frame) in self.arrivals.frames.drain(..) {
             self.server.on_frame(now, from, frame, &mut self.out);
         }
+        for peer in std::mem::take(&mut self.arrivals.mid_frame) {
+            self.server.on_part_of_a_frame(now, peer);
+        }
         for peer in self.arrivals.hung_up.drain(..) {
             self.server.on_connection_closed(now, peer);
         }

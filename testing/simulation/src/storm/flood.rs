@@ -50,8 +50,7 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) ->
     (world.shape.frame_mishaps, world.shape.datagram_mishaps) = (0.0, 0.0);
     world.run_until_acked(ACKED_WITHIN);
     let calm_from = world.now();
-    let sent = sent_by_site(world, tally, |world| world.run_for(CALM_FOR));
-    let need = sent.values().max().expect("some") / CALM_FOR.as_secs();
+    let (sites, need) = sites_and_their_need(world, tally);
     let bytes_per_s = need * rng.random_range(3..8);
     let is_away = |index: usize| index % 4 == 3;
     let longest_since = |world: &World, since| {
@@ -60,7 +59,7 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) ->
     };
     let (calm_wait, began) = (longest_since(world, calm_from), world.now());
 
-    for &site in sent.keys() {
+    for &site in &sites {
         world.inflict(Fault::NarrowSite(site, Some(bytes_per_s as u32)));
     }
     let away = Vec::from_iter((0..world.fleet.len()).filter(|it| is_away(*it)));
@@ -78,12 +77,19 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) ->
         "fresh reports waited {wait:?} in a flood on links of {bytes_per_s} bytes a second, and {calm_wait:?} before it"
     );
     world.run_until_whole(WHOLE_WITHIN);
-    for &site in sent.keys() {
+    for &site in &sites {
         world.inflict(Fault::NarrowSite(site, None));
     }
     tally.floods += 1;
     // A third of the link is in use, and one vehicle cannot always fill the rest.
     took.saturating_sub(ACKED_WITHIN + Duration::from_secs(10 * link_seconds))
+}
+
+/// Runs for a while, to find the bytes a second that the busiest sends.
+pub(super) fn sites_and_their_need(world: &mut World, tally: &mut Tally) -> (Vec<SiteId>, u64) {
+    let sent = sent_by_site(world, tally, |world| world.run_for(CALM_FOR));
+    let need = sent.values().max().expect("some") / CALM_FOR.as_secs();
+    (sent.into_keys().collect(), need)
 }
 
 fn sent_by_site(

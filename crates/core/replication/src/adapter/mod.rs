@@ -164,6 +164,11 @@ impl RaftNode {
         self.order(MessageType::MsgHup, raft::INVALID_ID);
     }
 
+    /// Goes back to `leader`, who must have led this term.
+    pub fn follow(&mut self, leader: ServerId) {
+        self.0.become_follower(self.term(), raft_id(leader));
+    }
+
     pub fn become_follower(&mut self) {
         self.0.become_follower(self.term(), raft::INVALID_ID);
     }

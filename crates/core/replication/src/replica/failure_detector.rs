@@ -39,8 +39,14 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     /// `gap` is the time since the last message from the same process. If we took hardly any of our `own_ticks` in it, the stall was ours.
     pub fn hear(&mut self, body: Body, gap: Duration, own_ticks: usize) {
-        if NEAR_MISS.contains(&gap) && matches!(body, Body::Heartbeat { .. } | Body::Append { .. })
-        {
+        if matches!(body, Body::Heartbeat { .. } | Body::Append { .. }) {
+            self.note_gap(gap, own_ticks);
+        }
+    }
+
+    /// Likewise, for anything that shows a leader to be there.
+    pub fn note_gap(&mut self, gap: Duration, own_ticks: usize) {
+        if NEAR_MISS.contains(&gap) {
             let ticks = gap.as_millis().div_ceil(TICK.as_millis()) as usize + 2 - SILENT_TICKS;
             let slack = ticks.min(MAX_SLACK_TICKS) * SLACK_FADES_EVERY_TICKS;
             self.slack = self.slack.max(slack);
@@ -144,7 +150,7 @@ impl Replica {
     }
 
     pub(super) fn is_loyal(&self) -> bool {
-        self.follows_a_leader()
+        (self.follows_a_leader() || self.awaits_a_new_leaders_frame())
             && !self.is_in_doubt()
             && self.raft.election_timer() < LOYAL_TICKS + self.detector.slack_ticks()
     }

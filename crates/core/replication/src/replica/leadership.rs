@@ -60,7 +60,7 @@ pub(super) struct Follower {
     pub answered_round: u64,
     pub silent_ticks: u32,
     pub feed: Feed,
-    stalled_ticks: u32,
+    pub stalled_ticks: u32,
     is_marked: bool,
 }
 

@@ -12,7 +12,7 @@ use crate::Index;
 use crate::quorum::{self, Claim};
 
 /// A leader that no quorum answers for this long stands down, which frees its loyal followers.
-const UNANSWERED_TICKS: u32 = 10;
+pub(super) const UNANSWERED_TICKS: u32 = 10;
 /// Replies that each wait a tick leave this many rounds open, with the one that is being sent.
 const USUAL_OPEN_ROUNDS: usize = 2;
 /// Beyond so many more, replies are wanted at once, well before the leader would stand down.
@@ -25,7 +25,8 @@ pub(super) struct ReadIndex {
     answered: u64,
     /// The last that [`Replica::ask_for_a_round`] has named.
     wanted: u64,
-    /// At most one a turn, and a leader whose rounds go unanswered soon stands down.
+    /// At most one a turn. A leader whose rounds go unanswered soon loses its lease, and with it the reads that add any beyond one
+    /// a tick. It then stands down, unless they are [on their way](super::long_frames).
     unanswered: VecDeque<Round>,
     /// The newest read that waits for a round to be sent.
     next_read: Option<Read>,
@@ -99,7 +100,7 @@ impl Replica {
             return;
         };
         leadership.read_index.unanswered_ticks += 1;
-        if leadership.read_index.unanswered_ticks > UNANSWERED_TICKS {
+        if leadership.read_index.unanswered_ticks > UNANSWERED_TICKS && !self.is_only_held_up() {
             self.stand_down();
         } else {
             self.send_round(now);

@@ -4,6 +4,7 @@ mod absences;
 mod bench;
 mod commit_queue;
 mod former_voters;
+mod long_frames;
 mod proofs;
 mod replaced;
 mod unsafe_recovery;

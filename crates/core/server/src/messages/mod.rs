@@ -123,6 +123,8 @@ pub(crate) enum Message {
     },
     /// The sender's next frame will leave within this many milliseconds. Zero promises nothing.
     NextFrameWithin(#[serde(serialize_with = "directory::since_v4::variant")] u8),
+    /// A long frame from the receiver is reaching the sender, which has yet to see what is behind it.
+    StillReceiving(#[serde(serialize_with = "directory::since_v5::variant")] ()),
 }
 
 /// A directory, as its difference from an earlier one.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use directory::{ServerId, SiteId};
 
-use super::{OUTAGE, median::median, peak::Peak, stalls::Stalls};
+use super::{OUTAGE, hold_ups::HoldUps, median::median, peak::Peak, stalls::Stalls};
 use crate::{
     messages::{DiskLag, LatencyProbe, Strain, Symptom},
     overload::congestion::MIN_LAG,
@@ -66,6 +66,7 @@ pub(crate) struct Link {
     pending: Duration,
     worst: Peak,
     stalls: Stalls,
+    pub(super) hold_ups: HoldUps,
     draining: Option<Draining>,
     plateau: Plateau,
     round_trips: Evidence,
@@ -158,6 +159,7 @@ impl Link {
             lags,
             worst: Peak::over(WORST_LAG_SPAN),
             stalls: Stalls::default(),
+            hold_ups: HoldUps::default(),
             draining: None,
             plateau: Plateau::default(),
             pending,
@@ -213,6 +215,11 @@ impl Link {
         let transit = |&(sent_us, read_at): &(u64, Duration)| {
             read_at.as_micros() as i128 - i128::from(sent_us)
         };
+        let latest_on_time = self
+            .prompt_transit
+            .map(|it| it + MIN_LAG.as_micros() as i128);
+        let is_late = latest_on_time.is_some_and(|it| transit(&(probe.sent_us, now)) > it);
+        (self.hold_ups).on_probe(Duration::from_micros(probe.sent_us), is_late);
         self.unechoed = self
             .unechoed
             .into_iter()

@@ -5,6 +5,7 @@
 //! been. For a moment it also follows any other's, and our own loop's: a server that was paused cannot tell who else was.
 //! Lateness is forgotten within seconds, unless it cost a needless election. No promise to users rests on any of this.
 
+mod hold_ups;
 mod link;
 mod median;
 mod neighbours;
@@ -16,6 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use directory::ServerId;
 
 pub(crate) use self::{
+    hold_ups::HoldUp,
     link::{Link, SERIOUS_LAG, Usual},
     median::median,
     peak::Peak,
@@ -153,9 +155,11 @@ impl Peers {
         self.needless_elections += peer.note_any_stall(now);
     }
 
+    /// Part of a long frame counts too.
     pub fn heard_within(&self, id: ServerId, span: Duration, now: Duration) -> bool {
         let heard_at = self.all.get(&id).and_then(|it| it.heard_at);
-        heard_at.is_some_and(|at| now < at + span)
+        let held_up_at = self.links.get(&id).and_then(|it| it.hold_ups.last_at());
+        heard_at.max(held_up_at).is_some_and(|at| now < at + span)
     }
 
     /// A clock for judging silence. It moves by a tick at each tick, so a pause of this process hardly shows on it. It stands

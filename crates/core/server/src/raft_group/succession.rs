@@ -8,7 +8,13 @@ use std::time::Duration;
 use directory::ServerId;
 
 use super::RaftGroup;
-use crate::{Counters, context::Context, peers::OUTAGE, rpc::Rpc, slow::SlowServers};
+use crate::{
+    Counters,
+    context::Context,
+    peers::{HoldUp, OUTAGE},
+    rpc::Rpc,
+    slow::SlowServers,
+};
 
 /// Time for a request for pre-votes to reach the next voter, which may have missed the leader a little sooner.
 const TURN: Duration = Duration::from_millis(25);
@@ -63,6 +69,32 @@ impl RaftGroup {
         let wait = TURN * place as u32 + RELUCTANCE * u32::from(is_reluctant);
         self.succession.stands_at = Some(cx.now + wait);
         self.succession.missed_at = Some(cx.now);
+    }
+
+    /// Heartbeats from `peer` may be behind a long frame. If its link alone is narrow, the quickest cure is another leader. But
+    /// that one must send the same entries again. So we wait if other sites' links are no better, or an election has just been tried.
+    pub fn wait_for_leader(
+        &mut self,
+        peer: ServerId,
+        hold_up: HoldUp,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) {
+        if (hold_up.is_common || self.replica.is_between_leaders())
+            && !(self.leadership.takeover).ignores(peer, &self.replica, cx.now)
+        {
+            (self.replica).wait_for_leader(peer, hold_up.read_to, hold_up.gap);
+            if self.replica.leader() == Some(peer) {
+                rpc.on_leader_held_up(self.log, peer, cx.now);
+            }
+        }
+    }
+
+    /// Likewise for replies from `peer`, if we lead.
+    pub fn wait_for_follower(&mut self, peer: ServerId, cx: &Context, rpc: &mut Rpc) {
+        if self.replica.wait_for_follower(peer) {
+            rpc.on_leader_held_up(self.log, cx.me, cx.now);
+        }
     }
 
     fn voters_in_order(&self, cx: &Context) -> impl Iterator<Item = ServerId> + use<> {

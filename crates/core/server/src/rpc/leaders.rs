@@ -230,6 +230,13 @@ impl Leaders {
         }
     }
 
+    /// `leader` is late because links are full. Any other replica would pass requests on to it, and they would cross twice.
+    pub fn held_up(&mut self, log: LogId, leader: ServerId, now: Duration) {
+        let route = self.of(log);
+        (route.to, route.avoided, route.neighbour) = (Some(leader), None, None);
+        route.waiting_since = route.waiting_since.and(Some(now));
+    }
+
     /// Moves every route off `peer`, whose connection has closed. Returns the logs to resend to.
     pub fn disconnected(&mut self, peer: ServerId, layout: &Layout, now: Duration) -> Vec<LogId> {
         let affected = self

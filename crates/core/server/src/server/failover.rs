@@ -1,12 +1,13 @@
-//! Starts the elections that replace a peer which has been missed.
+//! Starts the elections that replace a peer which has been missed, and puts them off for one whose frames are only long.
 
 use std::time::Duration;
 
-use directory::ServerId;
+use directory::{GroupVersion, ServerId};
 
 use super::Server;
 use crate::{
     Health,
+    messages::Message,
     raft_group::{Fitness, RaftGroup},
 };
 
@@ -39,6 +40,28 @@ impl Server {
             }
         }
         self.plan_candidacies();
+    }
+
+    /// More bytes have come from `peer`, and they end in the middle of a frame. Call it after any that they completed.
+    pub fn on_part_of_a_frame(&mut self, now: Duration, peer: ServerId) {
+        self.cx.now = now;
+        let Some(hold_up) = self.cx.peers.on_part_of_a_frame(peer, now) else {
+            return;
+        };
+        if hold_up.is_untold && self.cx.directory().group_version() >= GroupVersion::V5 {
+            self.rpc.send(peer, Message::StillReceiving(()));
+        }
+        for raft_group in self.raft_groups.replicating(|_| true) {
+            raft_group.wait_for_leader(peer, hold_up, &self.cx, &mut self.rpc);
+        }
+        self.on_held_up(peer);
+    }
+
+    /// Frames are on their way to or from `peer`, and others wait behind them.
+    pub(super) fn on_held_up(&mut self, peer: ServerId) {
+        for raft_group in self.raft_groups.replicating(|_| true) {
+            raft_group.wait_for_follower(peer, &self.cx, &mut self.rpc);
+        }
     }
 
     fn fitness(&self) -> Fitness {

@@ -116,16 +116,16 @@ impl Link {
     }
 
     /// Reads once, which is this link's share of a turn. Left to itself rustls would make a system
-    /// call for every 4 KiB.
+    /// call for every 4 KiB. Returns whether any bytes came.
     pub fn receive(
         &mut self,
         scratch: &mut [u8],
         deliver: &mut impl FnMut(Bytes),
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         // Frames may have come in with the end of the handshake.
         self.deframe(deliver)?;
         if !self.readable {
-            return Ok(());
+            return Ok(false);
         }
         let filled = match self.socket.read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -144,7 +144,7 @@ impl Link {
             self.decrypt()?;
             self.deframe(deliver)?;
         }
-        Ok(())
+        Ok(filled > 0)
     }
 
     fn decrypt(&mut self) -> io::Result<()> {

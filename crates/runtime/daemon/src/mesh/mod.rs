@@ -23,7 +23,7 @@ mod tests;
 mod window;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io, mem,
     sync::Arc,
     time::Duration,
@@ -75,6 +75,7 @@ pub struct Mesh {
     /// What this turn has to visit, so that its cost does not grow with the group.
     ready: Vec<LinkKey>,
     unflushed: Vec<ServerId>,
+    mid_frame: BTreeSet<ServerId>,
     hung_up: Vec<ServerId>,
     first_dials: Vec<ServerId>,
 
@@ -113,6 +114,7 @@ impl Mesh {
             incoming: BTreeMap::new(),
             ready: Vec::new(),
             unflushed: Vec::new(),
+            mid_frame: BTreeSet::new(),
             hung_up: Vec::new(),
             first_dials: Vec::new(),
             scratch: vec![0; BATCH_BYTES].into(),
@@ -203,6 +205,12 @@ impl Mesh {
         }
     }
 
+    /// The peers that have sent bytes since the last call which ended in the middle of a frame. It shows only that their
+    /// links are moving: TLS may have yet to check those bytes.
+    pub fn take_mid_frame(&mut self) -> BTreeSet<ServerId> {
+        mem::take(&mut self.mid_frame)
+    }
+
     /// The peers whose last link has been closed from the far end since the last call.
     pub fn take_hung_up(&mut self) -> Vec<ServerId> {
         mem::take(&mut self.hung_up)
@@ -242,7 +250,7 @@ impl Mesh {
         }
         let link = &mut self.links[key];
         let (mut frames, mut receipts) = (0, 0);
-        link.receive(&mut self.scratch, &mut |frame| {
+        let has_read = link.receive(&mut self.scratch, &mut |frame| {
             if frame.is_empty() {
                 receipts += 1;
             } else {
@@ -253,7 +261,11 @@ impl Mesh {
         })?;
 
         let peer = self.peers.entry(id).or_default();
-        let wants_receipt = frames > 0 || link.is_mid_frame();
+        if has_read && (link.is_mid_frame() || frames + receipts == 0) {
+            peer.heard_part(now);
+            self.mid_frame.insert(id);
+        }
+        let wants_receipt = frames > 0;
         if wants_receipt || receipts > 0 {
             peer.heard(wants_receipt, now);
             // If both ends dialled, one follows the other's choice. TCP's own acknowledgements can

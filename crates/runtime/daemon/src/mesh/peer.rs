@@ -95,6 +95,12 @@ impl Peer {
         }
     }
 
+    /// Bytes have come that complete no frame. On a narrow link even one TLS record may take longer than [`SILENCE`].
+    pub fn heard_part(&mut self, now: Duration) {
+        self.unanswered_since = None;
+        self.receipt_owed_since.get_or_insert(now);
+    }
+
     pub fn is_silent(&self, allowance: Duration, now: Duration) -> bool {
         self.unanswered_since
             .is_some_and(|since| since + SILENCE + allowance <= now)

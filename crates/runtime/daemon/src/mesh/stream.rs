@@ -138,6 +138,10 @@ impl Receiver {
         Ok(())
     }
 
+    pub fn is_mid_frame(&self) -> bool {
+        self.deframer.is_mid_frame() || !self.held.is_empty()
+    }
+
     /// A receipt, if a gap is due to be asked for. A `routine` one is also given if more has arrived since the last.
     pub fn receipt(&mut self, routine: bool, again_at: Duration, now: Duration) -> Option<Vec<u8>> {
         let (mut gaps, mut covered) = (Vec::new(), self.received);

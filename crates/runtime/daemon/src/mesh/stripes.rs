@@ -241,7 +241,7 @@ impl Mesh {
         deliver: &mut impl FnMut(ServerId, Bytes),
     ) -> io::Result<()> {
         let (link, mut arrived) = (&mut self.links[key], Vec::new());
-        link.receive(&mut self.scratch, &mut |it| arrived.push(it))?;
+        let has_read = link.receive(&mut self.scratch, &mut |it| arrived.push(it))?;
         link.write_sealed()?;
         if link.is_readable() {
             self.ready.push(key);
@@ -253,6 +253,7 @@ impl Mesh {
             }
             return (arrived.into_iter()).try_for_each(|it| outgoing.stream.on_receipt(it, now));
         }
+        let is_mid_piece = has_read && arrived.is_empty();
         for mut piece in arrived {
             self.follow_stream(key, id, piece.try_get_u64()?)?;
             self.peers.entry(id).or_default().heard(false, now);
@@ -266,6 +267,11 @@ impl Mesh {
                     deliver(id, frame);
                 }
             })?;
+        }
+        let is_unfinished = |it: &Incoming| it.stream.is_mid_frame();
+        if is_mid_piece || has_read && self.incoming.get(&id).is_some_and(is_unfinished) {
+            self.peers.entry(id).or_default().heard_part(now);
+            self.mid_frame.insert(id);
         }
         Ok(())
     }

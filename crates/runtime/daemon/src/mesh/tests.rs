@@ -144,6 +144,34 @@ fn frames_of_any_size_arrive_whole_and_in_order() {
     assert!(two.received == frames);
 }
 
+/// Bug 4003.
+#[test]
+fn a_frame_that_trickles_in_is_reported_and_keeps_its_connection() {
+    let (mut one, mut two) = connected_pair(&TestGroup::found());
+    let key = one.mesh.peers[&ServerId(2)].link().unwrap();
+    let (link, mut sealed) = (&mut one.mesh.links[key], Vec::new());
+    link.seal(&[7; 20_000]).unwrap();
+    while link.tls.wants_write() {
+        link.tls.write_tls(&mut sealed).unwrap();
+    }
+    two.send(1, "unanswered");
+
+    // No piece is a whole TLS record.
+    for piece in sealed.chunks(2000) {
+        two.mesh.take_mid_frame();
+        one.mesh.links[key].socket.write_all(piece).unwrap();
+        let started = Instant::now();
+        while !two.mesh.take_mid_frame().contains(&ServerId(1)) && two.received.len() < 2 {
+            assert!(started.elapsed() < Duration::from_secs(60), "nothing came");
+            two.turn();
+        }
+        two.after(1000);
+    }
+
+    assert_eq!(two.received[1], (1, vec![7; 20_000].into()));
+    assert!(two.mesh.take_mid_frame().is_empty());
+}
+
 #[test]
 fn a_connection_serves_the_end_that_did_not_dial() {
     let (mut one, mut two) = connected_pair(&TestGroup::found());

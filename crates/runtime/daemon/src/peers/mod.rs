@@ -8,6 +8,7 @@
 //! See `journal/peers-beside-the-loop.md`.
 
 use std::{
+    collections::BTreeSet,
     io, mem,
     os::fd::AsRawFd,
     sync::{Arc, Mutex, MutexGuard},
@@ -45,6 +46,8 @@ const EVENTS_AT_ONCE: usize = 1024;
 #[derive(Default)]
 pub struct Arrivals {
     pub frames: Vec<(ServerId, Bytes)>,
+    /// See [`Mesh::take_mid_frame`].
+    pub mid_frame: BTreeSet<ServerId>,
     /// See [`Mesh::take_hung_up`].
     pub hung_up: Vec<ServerId>,
     bytes: usize,
@@ -263,6 +266,7 @@ impl Shared {
         let arrivals = &mut queues.arrivals;
         arrivals.bytes += frames.iter().map(|(_, it)| it.len()).sum::<usize>();
         arrivals.frames.append(&mut frames);
+        arrivals.mid_frame.append(&mut mesh.take_mid_frame());
         arrivals.hung_up.append(&mut mesh.take_hung_up());
         !arrivals.frames.is_empty() || !arrivals.hung_up.is_empty()
     }
