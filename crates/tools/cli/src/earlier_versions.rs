@@ -60,7 +60,7 @@ pub fn delete_those_awaited(leader: &Client, shard: ShardId, url: &str) -> anyho
     };
     delete().map_err(|why| {
         anyhow::anyhow!(
-            "earlier versions of the objects in {}/ have erased reports, and {why}. Repeat this with an \
+            "earlier versions of the objects in {}/ have erased reports, and {why}. Run `wrenfield purge` with an \
              AWS_ACCESS_KEY_ID that has s3:DeleteObjectVersion, or leave them to the bucket's lifecycle rule",
             folder.escape_debug()
         )

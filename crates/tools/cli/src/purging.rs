@@ -1,4 +1,4 @@
-//! What `erase --now` does. It succeeds only once every place that may have had the reports is known to be rid of them.
+//! What `purge` and `erase --now` do. Each succeeds only once every place that may have had the reports is known to be rid of them.
 //!
 //! | Place | Who says so |
 //! |---|---|
@@ -17,8 +17,11 @@ use api::{Client, GroupStatus, Progress, PublicDirectory, WipedLog};
 use directory::{Leftover, LogId, Placement, ServerId};
 use wire::SessionId;
 
-use crate::{earlier_versions::delete_those_awaited, group::Group};
+use crate::{earlier_versions::delete_those_awaited, group::Group, vehicle_list::at_once};
 
+/// The store may have folders that no note leads to, such as an operator's own copy.
+pub const GONE: &str =
+    "their bytes are gone from the group's servers, and from its folder in the archive";
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A server deletes nothing for 10 s after it starts, and may list its folders only every 30 s.
@@ -72,8 +75,23 @@ fn see_to_earlier_versions(
     deleted.err().map(|why| why.to_string())
 }
 
+/// [Destroys](destroy) the erased reports of all of them.
+pub fn destroy_all(group: &mut Group, sessions: &[SessionId], again: &str) -> anyhow::Result<()> {
+    let layout = group.latest_directory()?.layout;
+    let by_shard = sessions.iter().map(|it| (layout.shard_of(*it), *it));
+    let one_a_shard = Vec::from_iter(BTreeMap::from_iter(by_shard).into_values());
+    let purge_for = |group: &mut Group, it: &SessionId| purge(group, |server| server.purge(*it));
+    // One purge serves a whole shard. But the rest may have reports in other ancestors of it, so they are asked too.
+    if sessions.len() > 1 {
+        at_once(group, &one_a_shard, purge_for)?;
+        at_once(group, sessions, purge_for)?;
+    }
+    (one_a_shard.into_iter()).try_for_each(|it| destroy(group, it, again))
+}
+
 /// Purges the session's shards, and fails with the next step for each other place that may still have its erased reports.
-pub fn destroy(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+/// `again` says how to come back here without erasing more.
+pub fn destroy(group: &mut Group, session: SessionId, again: &str) -> anyhow::Result<()> {
     purge(group, |server| server.purge(session))?;
     let deadline = Instant::now() + WIPE_TIMEOUT;
     let (reach, answers) = loop {
@@ -99,7 +117,7 @@ pub fn destroy(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
     ensure!(
         places.is_empty(),
         "the reports are erased and their shards are purged, but their bytes may still be in these places. See to each, \
-         and repeat this.\n  {}",
+         and {again}.\n  {}",
         places.join("\n  ")
     );
     Ok(())
@@ -239,7 +257,7 @@ fn about_member(id: ServerId, answer: &Result<WipedLog, api::Error>) -> String {
             "it may not delete {}, which has commands' results from before the restore. Delete that",
             folder.escape_debug()
         ),
-        Ok(_) => "it has yet to wipe what has left it. Give it time, or what `wrenfield status` says it needs".into(),
+        Ok(_) => "it has yet to wipe what has left it, or keeps a log that has forked. Give it time, or what `wrenfield status` says it needs".into(),
         Err(api::Error::Unreachable { .. }) => "no answer. Start it".into(),
         Err(api::Error::Rejected { status: 404, .. }) => "its release cannot be asked to wipe its log. Upgrade it".into(),
         Err(error) => format!("{error}. Mend that"),

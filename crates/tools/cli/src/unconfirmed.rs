@@ -47,7 +47,7 @@ impl Unconfirmed {
     pub fn of_each<T: Sync>(
         group: &mut Group,
         items: &[T],
-        some: &str,
+        (some, next_step): (&str, &str),
         change: impl Fn(&mut Group, &T, &mut Self) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<Self> {
         let all = Mutex::new(Self::default());
@@ -65,7 +65,7 @@ impl Unconfirmed {
             Err(error) if all.changed.is_empty() => Err(error),
             Err(error) => {
                 endings::note(group, &all.changed).ok();
-                bail!("{some} are in force, and the rest are not: {error:#}. {REPEAT}")
+                bail!("{some} are in force, and the rest are not: {error:#}. {next_step}")
             }
         }
     }

@@ -1,9 +1,6 @@
 //! `erase`: destroys vehicles' reports.
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use api::commands::CommandStatus;
@@ -18,18 +15,13 @@ use crate::{
     consent::Consent,
     group::{Group, Target, is_given_up, unknown_vehicle},
     handover,
-    purging::{destroy, purge},
+    purging::{GONE, destroy, destroy_all, purge},
     text, times,
-    unconfirmed::{REPEAT, Unconfirmed},
+    unconfirmed::Unconfirmed,
     vehicle_list::{self, at_once},
 };
 
 const CHANGE: &str = "the erasure";
-/// The store may have folders that no note leads to, such as an operator's own copy.
-const GONE: &str =
-    "their bytes are gone from the group's servers, and from its folder in the archive";
-const GONE_LATER: &str =
-    "their bytes will be gone within 30 days; to destroy them now, repeat this with --now";
 
 /// Erase a vehicle's reports, or those of a list of vehicles, for good. It says how many, and asks first
 ///
@@ -54,6 +46,8 @@ pub struct Erase {
     // that. See journal/erasure.md.
     #[arg(long)]
     now: bool,
+    #[arg(skip = times::now())]
+    began: WallTime,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -176,11 +170,10 @@ impl Erase {
         // An earlier release's bootstrap left them, and so does one from another copy of the folder.
         super::bootstrap::delete_first_checkpoints(paths, directory.group)?;
         if self.now {
-            destroy(&mut group, session)?;
-            changes.confirm(&mut group, CHANGE, REPEAT)?;
+            self.finish_now(&mut group, &[session], &changes)?;
             println!("{GONE}");
         } else if !harms.is_empty() {
-            println!("{GONE_LATER}");
+            self.say_when_they_go();
         }
         if !summary.revoked && self.until.is_none() {
             println!(
@@ -228,7 +221,7 @@ impl Erase {
         let changes = Unconfirmed::of_each(
             &mut group,
             &doomed,
-            "some erasures",
+            ("some erasures", &self.how_to_repeat()),
             |group, it, changes| {
                 group.finish(|server| {
                     changes.call(server, it.session, |to| to.erase_as(it.session, &it.call))
@@ -242,23 +235,11 @@ impl Erase {
         }
         super::bootstrap::delete_first_checkpoints(paths, directory.group)?;
         if self.now {
-            let layout = group.latest_directory()?.layout;
-            let by_shard = doomed
-                .iter()
-                .map(|it| (layout.shard_of(it.session), it.session));
-            let one_a_shard = Vec::from_iter(BTreeMap::from_iter(by_shard).into_values());
-            let purge_for =
-                |group: &mut Group, it: &SessionId| purge(group, |server| server.purge(*it));
-            // One purge serves a whole shard. But the rest may have reports in other ancestors of it, so they are asked too.
-            at_once(&group, &one_a_shard, purge_for)?;
-            at_once(&group, &doomed, |group, it| purge_for(group, &it.session))?;
-            for session in one_a_shard {
-                destroy(&mut group, session)?;
-            }
-            changes.confirm(&mut group, CHANGE, REPEAT)?;
+            let sessions = Vec::from_iter(doomed.iter().map(|it| it.session));
+            self.finish_now(&mut group, &sessions, &changes)?;
             println!("{GONE}");
         } else if does_harm {
-            println!("{GONE_LATER}");
+            self.say_when_they_go();
         }
         if self.until.is_none() && listed.iter().any(|it| !it.summary.revoked) {
             println!(
@@ -306,9 +287,48 @@ impl Erase {
     fn confirm_unless_now(&self, changes: &Unconfirmed, group: &mut Group) -> anyhow::Result<()> {
         match self.now {
             true => changes.warn_if_slow(group, CHANGE, "Its purge goes on meanwhile"),
-            false => changes.confirm(group, CHANGE, REPEAT)?,
+            false => {
+                let confirm = |name| format!("Once that is mended, run `wrenfield confirm {name}`");
+                let next_step = (self.name.as_ref()).map_or_else(|| self.how_to_repeat(), confirm);
+                changes.confirm(group, CHANGE, &next_step)?
+            }
         }
         Ok(())
+    }
+
+    /// What --now adds to an erasure that is in force.
+    fn finish_now(
+        &self,
+        group: &mut Group,
+        sessions: &[SessionId],
+        changes: &Unconfirmed,
+    ) -> anyhow::Result<()> {
+        let again = format!("run {}", self.purge_command());
+        destroy_all(group, sessions, &again)?;
+        changes.confirm(group, CHANGE, &format!("Once that is mended, {again}"))
+    }
+
+    fn say_when_they_go(&self) {
+        println!(
+            "their bytes will be gone within 30 days. {} destroys them at once, as --now would have, and erases nothing more",
+            self.purge_command()
+        );
+    }
+
+    /// No advice may be a bare repeat of this command, which would take the reports that have come since.
+    fn purge_command(&self) -> String {
+        match &self.vehicles {
+            Some(file) => format!("`wrenfield purge --vehicles {}`", file.display()),
+            None => format!("`wrenfield purge {}`", self.name()),
+        }
+    }
+
+    fn how_to_repeat(&self) -> String {
+        let until = std::time::UNIX_EPOCH + self.until.unwrap_or(self.began).since(WallTime(0));
+        format!(
+            "Once that is mended, repeat this command. If later reports are to stay, give it --until {}",
+            humantime::format_rfc3339_millis(until)
+        )
     }
 
     /// For a vehicle whose reports the group cannot count.
@@ -344,8 +364,7 @@ impl Erase {
         let changes = self.hide(group, session, &erase)?;
         println!("erased whatever was left of the reports of {name}");
         if self.now {
-            destroy(group, session)?;
-            changes.confirm(group, CHANGE, REPEAT)?;
+            self.finish_now(group, &[session], &changes)?;
         }
         Ok(())
     }
@@ -376,7 +395,7 @@ impl Erase {
         })?;
         println!("erased whatever was left of the reports of {name}");
         // The site may have been added again meanwhile, and its own shard then has the erasure.
-        destroy(group, session)?;
+        destroy(group, session, &format!("run `wrenfield purge {session}`"))?;
         println!(
             "their bytes are gone from this group's folder in the archive; wipe the disks of any server that the restore left out"
         );

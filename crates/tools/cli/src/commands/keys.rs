@@ -143,10 +143,12 @@ impl Revoke {
             ))?;
         }
         // Even those that are revoked already, since an earlier attempt may have ended before that was safe.
-        let changes =
-            Unconfirmed::of_each(group, &listed, "some revocations", |group, it, changes| {
-                changes.revoke(group, it.session)
-            })?;
+        let changes = Unconfirmed::of_each(
+            group,
+            &listed,
+            ("some revocations", REPEAT),
+            |group, it, changes| changes.revoke(group, it.session),
+        )?;
         changes.confirm(group, "each revocation", REPEAT)?;
         let before = match listed.len() - working.len() {
             0 => String::new(),

@@ -28,6 +28,7 @@ mod limits;
 mod membership;
 mod page;
 mod placement;
+mod purge;
 mod query;
 mod quota;
 mod receive;
@@ -112,6 +113,7 @@ pub enum Fleet {
     ToVehicles(command::Command),
     Revoke(keys::Revoke),
     Erase(erase::Erase),
+    Purge(purge::Purge),
     Confirm(confirm::Confirm),
     Replacements(workshop::Replacements),
     ClearAlarm(clear_alarm::ClearAlarm),
@@ -200,6 +202,7 @@ impl Command {
                 Fleet::ToVehicles(command) => return command.run(paths),
                 Fleet::Revoke(command) => command.run(paths),
                 Fleet::Erase(command) => command.run(paths),
+                Fleet::Purge(command) => command.run(paths),
                 Fleet::Confirm(command) => command.run(paths),
                 Fleet::Replacements(command) => command.run(paths),
                 Fleet::ClearAlarm(command) => command.run(paths),
