@@ -59,7 +59,7 @@ impl Authority {
         layout.begin_gathered();
 
         Self::create_folder(&paths)?;
-        let first_series = Self::create_roots(&paths, passphrase)?;
+        let first_series = Self::create_roots(&paths, passphrase, 0)?;
         let founding = first_directory(&first_series, layout, plan.rekey_period_s);
         let handshake_key = *founding.seeds.handshake_key();
         Self::new(paths, founding, plan, handshake_key)?.write_group(&first_series)
@@ -69,6 +69,7 @@ impl Authority {
     pub(crate) fn create_roots(
         paths: &Paths,
         passphrase: Option<Passphrase>,
+        series: u16,
     ) -> Result<SeriesSecret, Error> {
         let (root, successor) = (
             Root::create(0, &paths.root_key(), passphrase.clone())?,
@@ -91,7 +92,7 @@ impl Authority {
         files::write_secret_json(&paths.lineage(), &lineage)?;
         Ok(root.series_secret(
             KeyId {
-                series: 0,
+                series,
                 date: today(),
             },
             successor.public(),

@@ -186,7 +186,9 @@ impl OldAuthority {
     /// Likewise, but under a root of its own. The old one signs nothing that is kept, so no real vehicle trusts the group.
     pub fn rehearse(&self, paths: &Paths, mut draft: Draft) -> Result<Authority, Error> {
         Authority::create_folder(paths)?;
-        draft.series = Authority::create_roots(paths, None)?;
+        // Its shards keep their ids, which no earlier series may have.
+        let series = draft.founding.latest_series();
+        draft.series = Authority::create_roots(paths, None, series)?;
         let founding = &mut draft.founding;
         let own = first_directory(
             &draft.series,
@@ -196,8 +198,7 @@ impl OldAuthority {
         (founding.root, founding.successor) = (own.root, own.successor);
         (founding.schedule, founding.seeds, founding.signed) =
             (own.schedule, own.seeds, own.signed);
-        let epoch = Directory::first_version_of(founding.latest_series());
-        founding.archive.iter_mut().for_each(|it| it.epoch = epoch);
+        founding.signed.series = Some(*draft.series.handshake_key());
         draft.credentials = CredentialList::default();
         self.write(paths, draft)
     }

@@ -1,0 +1,9 @@
+# Bug 4085: a rehearsal never answered, if the group had split a shard since a fresh rekey
+
+Status: fixed. Found by a tester of restores.
+
+A child's id has the number of the series of keys in which it was made, and a directory may have none from a later series. A rehearsal keeps the shards' ids, but its new root began again at series 0. So its control group refused every directory.
+
+**Fix.** A rehearsal begins at the series that a real restore would, under its own root.
+
+**Test.** `archive/rehearsal_after_a_rekey_and_a_split.py`.
