@@ -12,6 +12,7 @@ use crate::{
     load::Load,
     messages::{Call, Reply, RequestBody, Requester, ResponseBody},
     rpc::Rpc,
+    shard::Shard,
 };
 
 const ASK_TO_DISCARD_INTERVAL: Duration = Duration::from_millis(500);
@@ -160,6 +161,13 @@ impl RaftGroup {
         }
         // The disk must owe it no answer that a successor in this process could take for its own. A fetch's
         // could do no harm, since any checkpoint is good for any replica of the log.
-        (self.has_left || self.is_dropped(cx)) && self.writes_in_flight.is_empty()
+        (self.has_left && !self.may_be_the_last_copy(cx) || self.is_dropped(cx))
+            && self.writes_in_flight.is_empty()
+    }
+
+    /// The rightful leader knows nothing of what a fork has acknowledged. So that stays for the operator, or until it expires.
+    fn may_be_the_last_copy(&self, cx: &Context) -> bool {
+        let has_expired = |it: &Shard| it.has_only_expired_reports(&self.replica, cx);
+        self.replica.has_forked() && !self.shard().is_some_and(has_expired)
     }
 }

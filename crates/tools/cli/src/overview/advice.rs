@@ -304,7 +304,8 @@ impl Overview {
             .all(is_led_by_another)
         {
             format!(
-                "The others work without it: once `wrenfield safe-to wipe {id}` agrees, start it on an empty disk."
+                "The others work without it: once `wrenfield safe-to wipe {id}` agrees, move its data directory aside, and start it \
+                 on an empty one. Any reports that only the fork saved stay in that directory, where no purge reaches them."
             )
         } else {
             "The others have no working leader, so do not wipe it: a thief can fake this. Run `wrenfield recover`, \

@@ -61,6 +61,19 @@ impl Shard {
         self.state.has_reports(replica.unapplied_proposals())
     }
 
+    /// For a replica that no longer hears from any leader, and so has to go by the directory's retention itself.
+    pub fn has_only_expired_reports(&self, replica: &Replica, cx: &Context) -> bool {
+        let (Some(retention), Some(now)) = (cx.directory().retention, cx.stamp()) else {
+            return false;
+        };
+        let expire_before = self.state.calendar.expire_before(&retention, now.time());
+        // A thief's retention counts for nothing.
+        retention.expire_before <= now.time()
+            && self.state.timeline.end <= expire_before
+            && !(replica.unapplied_proposals().filter_map(crate::decompress))
+                .any(|entry| crate::reports_in(&entry).any(|it| it.position >= expire_before))
+    }
+
     /// Whoever has a child's `Open` must also know that it is `Ready`. Otherwise one unsafe recovery could lose both
     /// that and the parent's `Close`, and leave the parent and the child open side by side.
     pub(super) fn is_too_soon_to_open(&self, cx: &Context) -> bool {
