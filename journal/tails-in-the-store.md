@@ -62,7 +62,7 @@ Seeds 0 to 99 of the first kind passed, and the 25 ordinary seeds up to 122 that
 ## What is left
 
 - A pause sends no tails, so a move of the archive is as exposed as it is long. The metric and the alert say so.
-- An unsafe recovery [salvages from tails](bug-3523-a-recovery-does-not-salvage-tails.md) only [whole segments](bug-3600-a-segment-that-tails-have-in-part.md). A purge deletes the rest, since nothing rewrites another history's tail.
-- A restore ignores a tail that is later than its backup, and does not write it to `left-behind/`.
+- An unsafe recovery [salvages from tails](bug-3523-a-recovery-does-not-salvage-tails.md) only [as far as they have no hole](bug-3600-a-segment-that-tails-have-in-part.md).
+- A restore cannot take a tail that is later than its backup, and [writes it to `left-behind/`](bug-4082-a-restore-dropped-reports-that-tails-had.md).
 - A tail that rots [goes unnoticed](bug-3524-a-rotted-tail-is-not-noticed.md) for up to a day.
 - A purge sends every tail again, from segments, so those parts cross between sites once.

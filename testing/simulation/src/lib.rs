@@ -56,7 +56,7 @@ pub use disk::{Calls, Damage, DiskFault, Effect};
 pub use faults::{Fault, OnDisk};
 pub use growth::{Grown, grow};
 pub use network::Traffic;
-pub use old_disks::CopiedDisk;
+pub use old_disks::{CopiedDisk, Restoration};
 pub use operator::Queries;
 pub use restores::{ColdCopy, NewGroup};
 pub use splits::SplitStep;

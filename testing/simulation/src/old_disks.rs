@@ -1,14 +1,17 @@
 //! Copies of disks as sources of a restore. The product's own code reads them, plans and writes the objects.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use directory::ServerId;
 use restore::{
     Line, OnDisks,
     left_behind::{Sieve, Version},
 };
-use storage::restore::{Places, StoppedDisk, Stores, read_left_behind};
-use wire::{SessionId, ShardId};
+use server::{Backup, ReportKey};
+use storage::restore::{
+    Places, StoppedDisk, Stores, Vouchers, read_left_behind, unlisted_versions,
+};
+use wire::ShardId;
 
 use crate::{
     World,
@@ -37,6 +40,12 @@ impl CopiedDisk {
     }
 }
 
+/// What became of the reports that a restored group lacks.
+pub struct Restoration {
+    pub left_behind: Vec<ReportKey>,
+    pub named_losses: Vec<server::Gap>,
+}
+
 #[derive(Default)]
 pub(crate) struct OldDisks {
     pub stopped: Vec<StoppedDisk>,
@@ -51,22 +60,26 @@ impl World {
         self.servers().into_iter().map(copy).collect()
     }
 
-    /// As [`Self::restore_from_disks`]. Returns the reports that the command would write out, in a group with no erasure.
-    pub fn restore_and_read_what_is_left_behind(
+    /// As [`Self::restore_from_disks`]. Returns the reports that the command would write out.
+    pub fn restore_and_read_what_is_left_behind(&mut self, disks: &[CopiedDisk]) -> Vec<ReportKey> {
+        self.restore_all_of(self.backups(), disks).left_behind
+    }
+
+    /// Founds and starts a group from these, and from all else that the store has.
+    pub fn restore_all_of(
         &mut self,
+        backups: BTreeMap<ShardId, Backup>,
         disks: &[CopiedDisk],
-    ) -> Vec<(SessionId, u64)> {
-        let new = self.plan_new_group(self.backups(), disks, Duration::ZERO);
+    ) -> Restoration {
+        let mut versions = Vec::from_iter(backups.values().map(Version::of_backup));
+        let new = self.plan_new_group(backups, disks, Duration::ZERO);
         let line = |(&id, base)| (id, Line::of(id, base, &new.shards[&id].checkpoint, &[]));
         let lines = Vec::from_iter(new.bases.iter().map(line));
         let counts = new.bases.values().flat_map(server::positions_at);
         let counts = counts.map(|(id, it)| (id, it.next)).collect();
 
         let (old, store) = (self.read_old_disks(disks), self.store_at("lake"));
-        let versions = old
-            .shards
-            .iter()
-            .flat_map(|(id, it)| Version::all_on(*id, it));
+        versions.extend((old.shards.iter()).flat_map(|(id, it)| Version::all_on(*id, it)));
         let places = Places {
             disks: &old.stopped,
             stores: Stores {
@@ -74,20 +87,28 @@ impl World {
                 others: Vec::new(),
             },
         };
-        let (sieve, mut found) = (Sieve::new(&counts, std::iter::empty()), Vec::new());
-        read_left_behind(
-            &Vec::from_iter(versions),
-            (&lines, sieve),
-            &places,
-            |report, _| {
-                found.push((report.session, report.seq));
-                anyhow::Ok(())
-            },
-        )
+        let (group, since) = (self.directory().group, self.directory().cure());
+        let roots = &self.directory().roots();
+        for shard in places.stores.shards_of(group).unwrap() {
+            let vouchers = Vouchers { roots, since };
+            let unlisted = unlisted_versions(&places.stores, &vouchers, (group, shard), &versions);
+            versions.extend(unlisted.unwrap());
+        }
+        let sieve = Sieve::new(&counts, versions.iter().flat_map(Version::erasures));
+        let mut left_behind = Vec::new();
+        read_left_behind(&versions, (&lines, sieve), &places, |report, _| {
+            left_behind.push((report.session, report.seq));
+            anyhow::Ok(())
+        })
         .unwrap();
         drop(old);
+        let checkpoints = new.shards.iter().map(|(id, it)| (*id, &it.checkpoint));
+        let losses = server::losses_at(checkpoints).expect("they are of this version");
         self.start_new_group(new);
-        found
+        Restoration {
+            left_behind,
+            named_losses: losses.into_iter().map(|it| it.0).collect(),
+        }
     }
 
     pub(crate) fn read_old_disks(&self, disks: &[CopiedDisk]) -> OldDisks {

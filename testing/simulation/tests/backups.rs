@@ -259,3 +259,58 @@ fn known_issue_3602_a_revocation_is_not_confirmed_by_a_backup_in_another_store()
         "it is confirmed, and the real store lacks it"
     );
 }
+
+/// Bug 4084.
+#[test]
+fn a_quiet_shards_base_is_written_again_soon_after_it_is_lost() {
+    let shape = Shape {
+        sessions_backed_up_apart: 1,
+        ..Shape::calm(3, 2, 8)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(seconds(10));
+    world.is_reporting = true;
+    world.run_for(seconds(5));
+    world.is_reporting = false;
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    // Until the tails have been sent, after which the next backup is an hour away.
+    world.run_for(seconds(280));
+    let (store, shards) = (world.store_at("lake"), world.backups().len());
+    let mut bases = world.names_at("lake");
+    bases.retain(|it| it.ends_with(".sessions"));
+    assert!(!bases.is_empty());
+    bases.iter().for_each(|it| store.delete(it).unwrap());
+
+    world.run_for(seconds(150));
+
+    assert_eq!(world.backups().len(), shards);
+}
+
+/// Bug 4088.
+#[test]
+fn an_expiry_that_ends_within_a_segment_is_backed_up_long_before_the_next_routine_backup() {
+    let mut world = archiving_to(1, Archive::new("lake".into(), 86_400));
+    for quiet_s in [60, 10] {
+        world.is_reporting = true;
+        world.run_for(seconds(30));
+        world.is_reporting = false;
+        world.run_for(seconds(quiet_s));
+    }
+    world.command(Request::Compact { id: 1 });
+    world.run_for(seconds(20));
+    for after_s in [1, 86_400] {
+        world.set_archive(Archive::new("lake".into(), after_s));
+        world.run_for(seconds(30));
+    }
+    // The first reports are 190 to 220 s old, and the others up to 130.
+    world.retain(seconds(240));
+    world.run_for(seconds(80));
+    let kept = world.readable(0);
+    assert!(kept[0] > 0);
+
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+    world.run_until_whole(seconds(60));
+
+    assert_eq!(world.readable(0), kept);
+}

@@ -32,6 +32,7 @@ mod hung_disks;
 mod large_groups;
 mod last_batches;
 mod late_commands;
+mod left_behind;
 mod lies;
 mod long_frames;
 mod lost_spans;

@@ -245,7 +245,7 @@ fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives
             report_for(&mut world, seconds(3));
             world.lists_unarchived_flushes(&backups).then_some(backups)
         });
-        let backups = backups.take(20).flatten().next();
+        let backups = backups.take(200).flatten().next();
 
         let new = world.restore_from(backups.expect("the archive is a flush behind at times"));
         assert!(new.shards.values().any(|it| it.lost_from.is_some()));

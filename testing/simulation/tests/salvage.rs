@@ -1,6 +1,6 @@
 //! The servers that outlive an unsafe recovery are far behind. What they have only parity of, the others had archived.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use directory::{Archive, LogId, ServerId, SiteId};
 use keys::GroupTime;
@@ -380,11 +380,11 @@ fn a_tail_that_is_without_reports_which_this_log_has_not_erased_is_not_salvaged(
     assert!(!world.status_of(shard).history.lost.is_empty());
 }
 
-/// A part is salvaged whole or not at all, and this one's last reports were never sent.
+/// Bug 3600. The segment's last reports were never sent.
 #[test]
-#[should_panic(expected = "reports that tails have are given up")]
-fn known_issue_3600_a_segment_that_ends_after_the_last_tail_is_salvaged_as_far_as_they_go() {
+fn a_segment_that_ends_after_the_last_tail_is_salvaged_as_far_as_they_go() {
     let mut world = with_tails(12, false);
+    let in_tails = Vec::from_iter((0..VEHICLES).map(|it| world.acked(it)));
     world.inflict(Fault::Store(StoreFault::Down, seconds(40)));
     report_for(&mut world, seconds(2));
     compact(&mut world);
@@ -397,6 +397,72 @@ fn known_issue_3600_a_segment_that_ends_after_the_last_tail_is_salvaged_as_far_a
         (0..VEHICLES).all(has_its_first),
         "reports that tails have are given up"
     );
+    // Queries and the feed give the same, and refuse the rest as lost, whatever comes later.
+    let mut erased = 0;
+    for _ in 0..2 {
+        report_for(&mut world, seconds(5));
+        let (mut queried, mut fed, mut lost) = (Vec::new(), Vec::new(), 0);
+        for (vehicle, &count) in in_tails.iter().enumerate() {
+            let first = if vehicle == ERASED { erased } else { 0 };
+            let seqs = world.readable(vehicle);
+            assert!(seqs.starts_with(&Vec::from_iter(first..count)), "{seqs:?}");
+            lost += world.acked(vehicle) - first - seqs.len() as u64;
+            queried.extend(seqs.into_iter().map(|it| (world.session_of(vehicle), it)));
+        }
+        for root in Vec::from_iter(world.directory().layout.roots()) {
+            fed.extend(world.feed_from(Cursor::new(root, GroupTime(0))).unwrap().0);
+        }
+        queried.sort();
+        fed.sort();
+        assert_eq!(fed, queried);
+        assert!(lost > 0 && gaps(&world) > 0);
+
+        erased = world.acked(ERASED);
+        world.erase_now(ERASED);
+        finish_commands(&mut world);
+        world.run_until(TIMEOUT, |world| world.trace_of(ERASED, erased));
+    }
+}
+
+/// Bug 3600. The survivors are behind, so the last reports are in no log, and one tail of the earlier ones is missing.
+#[test]
+fn purges_take_only_the_erased_reports_from_tails_that_are_the_last_copies() {
+    let mut world = with_tails(13, true);
+    let copy = world.take_snapshots_while_running();
+    report_for(&mut world, seconds(10));
+    world.run_for(seconds(20));
+    let store = world.store_at("lake");
+    for root in world.directory().layout.roots() {
+        let mut paths = world.tails().into_iter().map(|it| it.0);
+        let folder = format!("/tails/{root}/");
+        (paths.find(|it| it.contains(&folder))).inspect(|it| store.delete(it).unwrap());
+    }
+    let in_tails =
+        |world: &World| BTreeSet::from_iter(world.tails().into_iter().flat_map(|it| it.1));
+    let mut wanted = in_tails(&world);
+    recover_from(&mut world, &copy);
+    world.run_for(SALVAGED_WITHIN);
+    assert!(gaps(&world) > 0);
+
+    for vehicle in [ERASED, ERASED + 5] {
+        let session = world.session_of(vehicle);
+        world.erase_now(vehicle);
+        finish_commands(&mut world);
+        world.run_until(TIMEOUT, |world| {
+            world.is_purging().then(|| "it is purging".into())
+        });
+        wanted.retain(|it| it.0 != session);
+        let mut left = in_tails(&world);
+        assert!(left.iter().all(|it| it.0 != session));
+        for other in 0..VEHICLES {
+            let seqs = world.readable(other).into_iter();
+            left.extend(seqs.map(|it| (world.session_of(other), it)));
+        }
+        assert_eq!(Vec::from_iter(wanted.difference(&left)), Vec::<&_>::new());
+    }
+
+    world.retain(seconds(5));
+    world.run_until(TIMEOUT, |world| world.tails().pop().map(|it| it.0));
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
     });
     let archive_read = match evidence.archive_read {
         // It may be waiting for a sweep that keeps failing, so nobody can say when it will be known.
-        Check::Pending if seen.archive.obstacle.is_some() => Err(Reason::ArchiveHeldUp),
+        Check::Pending if seen.archive.is_held_up() => Err(Reason::ArchiveHeldUp),
         check => passed(check, Reason::ArchiveUnreadable),
     };
     let reads = [
@@ -212,7 +212,7 @@ fn can_lose_a_site(evidence: &ShardEvidence, layout: &Layout) -> Shown {
 fn is_being_archived(seen: &LogStatus) -> Shown {
     let is_late = Duration::from_secs(seen.archive.behind_s) > MAX_ARCHIVE_LAG;
     require(
-        seen.archive.obstacle.is_none() && !is_late,
+        !seen.archive.is_held_up() && !is_late,
         Reason::ArchiveHeldUp,
     )
 }

@@ -7,34 +7,48 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
-use directory::{Piece, Segment};
-use keys::GroupTime;
+use directory::{Object, Piece, Roots, Segment};
+use keys::{GroupTime, SeriesRank};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Found, Holding, Line, OnDisks, Place,
+    Found, Holding, InStores, Line, OnDisks, Place,
     dated_erasure::DatedErasure,
     line::Kept,
     parting::parting,
     replay::{Drafted, after},
 };
-use server::{Backup, Checkpoint, has_reports, state::State};
+use server::{Backup, Checkpoint, has_reports, state::State, unarchived};
 
-/// What one disk or backup has of one shard.
+const NEVER: GroupTime = GroupTime(u64::MAX);
+
+/// What one disk or backup has of one shard, or some of what a store has [beside those](Self::all_in_stores).
 pub struct Version {
     pub group: u64,
     pub shard: ShardId,
     /// The shard under which a restore takes these reports.
     taken_as: ShardId,
     state: State,
-    /// The entries do not follow on from `state`.
-    is_a_tail: bool,
+    /// From here on its holdings may be of another history than `state`.
+    shared_until: GroupTime,
+    kind: Kind,
     /// It has the names.
     checkpoint: Checkpoint,
     segments: Vec<Holding>,
     entries: Vec<Drafted>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Replica,
+    /// A disk's entries, which do not follow on from the state.
+    LogAlone,
+    /// It counts reports that it has no holding of.
+    Backup,
+    Unlisted,
 }
 
 impl Version {
@@ -53,21 +67,19 @@ impl Version {
             Self {
                 segments: archived_in(&it.state).chain(local).collect(),
                 entries: it.entries.clone(),
+                kind: Kind::Replica,
                 ..Self::at(it.group.id, shard, &it.checkpoint)
             }
         });
         let tails = tails.iter().map(|it| Self {
-            group: it.group.id,
-            shard,
             taken_as: match it.group.layout.shards.contains_key(&shard) {
                 true => shard,
                 false => it.listed_ancestor().unwrap_or(shard),
             },
             state: it.earlier.clone().unwrap_or_else(|| State::new(shard)),
-            is_a_tail: true,
-            checkpoint: Checkpoint::default(),
-            segments: Vec::new(),
+            kind: Kind::LogAlone,
             entries: it.entries.clone(),
+            ..Self::empty(it.group.id, shard)
         });
         replicas.chain(tails).collect()
     }
@@ -79,15 +91,107 @@ impl Version {
     fn at(group: u64, shard: ShardId, checkpoint: &Checkpoint) -> Self {
         let state = State::at(checkpoint);
         Self {
+            kind: Kind::Backup,
+            checkpoint: checkpoint.clone(),
+            segments: archived_in(&state).collect(),
+            state,
+            ..Self::empty(group, shard)
+        }
+    }
+
+    fn empty(group: u64, shard: ShardId) -> Self {
+        Self {
             group,
             shard,
             taken_as: shard,
-            is_a_tail: false,
-            checkpoint: checkpoint.clone(),
-            segments: archived_in(&state).collect(),
+            state: State::new(shard),
+            shared_until: NEVER,
+            kind: Kind::Unlisted,
+            checkpoint: Checkpoint::default(),
+            segments: Vec::new(),
             entries: Vec::new(),
-            state,
         }
+    }
+
+    /// Whether its listed segments have all that `object` can have, if that is sound and has not expired.
+    pub fn accounts_for(&self, object: Object) -> bool {
+        let (manifest, flushes) = (&self.state.manifest, object.id.segment.flushes());
+        let is_whole = |it: &Segment| it.archived.is_some() && !it.lost.contains(object.id.piece);
+        manifest.checksum_of(object).is_some()
+            || manifest.is_own(object)
+                && flushes.end <= manifest.flushes()
+                && manifest.overlapping(flushes.clone()).iter().all(is_whole)
+                && manifest.lost_reports_in(flushes).next().is_none()
+    }
+
+    /// The state by which to judge what the stores have of a shard, of which these are the `known` versions.
+    pub fn latest_state(shard: ShardId, known: &[&Self]) -> State {
+        let states = known
+            .iter()
+            .filter(|it| it.kind != Kind::LogAlone)
+            .map(|it| &it.state);
+        let latest = states.max_by_key(|it| (it.ledger.unsafe_recoveries(), it.time));
+        latest.map_or(State::new(shard), State::clone)
+    }
+
+    /// The tails and uploads that none of the `known` versions of a shard lists. Each goes by the state that shares most
+    /// of its history, and is another history's from where that ends. Keys from before `cure` may be a thief's.
+    pub fn all_in_stores(
+        (group, shard): (u64, ShardId),
+        known: &[&Self],
+        InStores { tails, uploads }: InStores,
+        (roots, cure): (&Roots, SeriesRank),
+    ) -> Vec<Self> {
+        let latest = Self::latest_state(shard, known);
+        let states = known
+            .iter()
+            .filter(|it| it.kind != Kind::LogAlone)
+            .map(|it| &it.state);
+        let states = Vec::from_iter(states.chain([&latest]));
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        let mut add = |holding: Holding, shared_until: &dyn Fn(&State) -> GroupTime| {
+            let all = states.iter().map(|it| shared_until(it)).enumerate();
+            let best = all
+                .max_by_key(|&(nth, until)| (until.min(holding.positions.end), states[nth].time));
+            (found.entry(best.expect("there is a state")).or_default()).push(holding);
+        };
+        let roots = Arc::new(roots.clone());
+        for name in tails.into_iter().filter(|it| it.is_believed(&latest, cure)) {
+            // The state may have only the first entries of its last millisecond.
+            let until = match name.until == after(latest.time) {
+                true => after(name.until),
+                false => name.until,
+            };
+            let (positions, roots) = (name.from..until, roots.clone());
+            let place = Place::Tail { name, roots };
+            add(Holding { positions, place }, &|it| name.shared_until(it));
+        }
+        for mut upload in uploads {
+            // What it lacks is no reason to pass over the rest.
+            if let Place::Upload { lacks, .. } = &mut upload.place {
+                lacks.clear();
+            }
+            if let Some(positions) = upload.reports.positions() {
+                let place = upload.place.clone();
+                add(Holding { positions, place }, &|it| upload.shared_until(it));
+            }
+        }
+        let version = |((nth, shared_until), segments): ((usize, _), _)| Self {
+            state: State::clone(states[nth]),
+            shared_until,
+            segments,
+            ..Self::empty(group, shard)
+        };
+        found.into_iter().map(version).collect()
+    }
+
+    /// The position from which the two may have different reports.
+    fn parting_from(&self, other: &Self) -> GroupTime {
+        if std::ptr::eq(self, other) {
+            return NEVER;
+        }
+        let states_part_at = parting(&self.state, &other.state).unwrap_or(NEVER);
+        states_part_at.min(self.shared_until.min(other.shared_until))
     }
 
     pub fn erasures(&self) -> impl Iterator<Item = DatedErasure> {
@@ -129,22 +233,23 @@ impl<'a> Compared<'a> {
         let parted_at = match &line {
             None => Some(GroupTime(0)),
             // Its entries may be of a later era than its checkpoint, or it may have none.
-            Some((ours, _)) if version.is_a_tail => parting(&version.state, ours)
+            Some((ours, _)) if version.kind == Kind::LogAlone => parting(&version.state, ours)
                 .filter(|at| version.state.time > GroupTime(0) && *at <= version.state.time),
             Some((ours, _)) => parting(&version.state, ours),
         };
         Self {
             version,
             line,
-            parted_at: parted_at.unwrap_or(GroupTime(u64::MAX)),
+            parted_at: parted_at.unwrap_or(NEVER).min(version.shared_until),
         }
     }
 
     /// Whether the group's history was this version's at all of `positions`.
-    fn is_shared(&self, positions: &Range<GroupTime>) -> bool {
+    pub fn is_shared(&self, positions: &Range<GroupTime>) -> bool {
         self.line.as_ref().is_some_and(|(ours, kept)| {
             positions.end <= self.parted_at.min(kept.end)
-                && (!self.version.is_a_tail || ours.line_ends_after(positions.start).is_some())
+                && (self.version.kind != Kind::LogAlone
+                    || ours.line_ends_after(positions.start).is_some())
         })
     }
 
@@ -160,13 +265,27 @@ impl<'a> Compared<'a> {
         !positions.is_empty() && !is_taken
     }
 
+    /// Whether it counts reports that the restore knew nothing of, and that are in none of the holdings which were `read`.
+    /// A disk that has those positions speaks for itself.
+    pub fn counts_more_than(&self, read: &[&Candidate<'_>], versions: &[Self]) -> bool {
+        let state = &self.version.state;
+        let known = (self.line.as_ref()).map(|it| self.parted_at.min(it.1.end));
+        let on_disks = (versions.iter().map(|it| it.version))
+            .filter(|it| it.kind == Kind::Replica)
+            .map(|it| it.state.timeline.end.min(it.parting_from(self.version)));
+        let start = unarchived(state).start.max(self.expired_before());
+        let start = on_disks.chain(known).fold(start, Ord::max);
+        self.version.kind == Kind::Backup
+            && !is_covered(
+                self.version,
+                start..state.timeline.end,
+                read.iter().copied(),
+            )
+    }
+
     fn candidates(&'a self, part: Piece) -> impl Iterator<Item = Candidate<'a>> {
-        let is_wanted = move |it: &&Holding| match &it.place {
-            Place::Segment { segment, .. } | Place::Store(segment) => {
-                !segment.lost.contains(part) && self.may_have_more(part, &it.positions)
-            }
-            Place::Log(_) | Place::Upload { .. } | Place::Tail { .. } => false,
-        };
+        let is_wanted =
+            move |it: &&Holding| it.has_part(part) && self.may_have_more(part, &it.positions);
         // The group may have only the first entries of its last millisecond, so those are looked at too.
         let entries = self.version.entries.iter().filter(|it| {
             self.may_have_more(part, &(it.time..after(after(it.time)))) && has_reports(&it.bytes)
@@ -197,35 +316,73 @@ impl Candidate<'_> {
 
     /// Whether `others`, of the same history, have all its positions.
     pub fn is_covered_by<'a>(&self, others: impl Iterator<Item = &'a Candidate<'a>>) -> bool {
-        let Range { start, end } = self.holding.positions;
-        let agrees = |it: &&Candidate| {
-            parting(&self.of.version.state, &it.of.version.state).is_none_or(|at| at >= end)
-        };
-        let mut spans = Vec::from_iter(others.filter(agrees).map(|it| &it.holding.positions));
-        spans.sort_by_key(|it| it.start);
-        let go_on = |until: GroupTime, it: &Range<_>| match it.start <= until {
-            true => until.max(it.end),
-            false => until,
-        };
-        spans.into_iter().fold(start, go_on) >= end
+        is_covered(self.of.version, self.holding.positions.clone(), others)
+    }
+
+    /// Whether a report that its holding gives is this candidate's. A tail may be cut into several.
+    pub fn has(&self, position: GroupTime) -> bool {
+        !self.is_a_tail() || self.holding.positions.contains(&position)
+    }
+
+    fn is_a_tail(&self) -> bool {
+        matches!(self.holding.place, Place::Tail { .. })
+    }
+
+    /// Returns what a tail has from `at` on.
+    fn cut_at(&mut self, at: GroupTime) -> Option<Self> {
+        (at < self.holding.positions.end).then(|| {
+            let (of, mut holding) = (self.of, self.holding.clone());
+            (self.holding.positions.end, holding.positions.start) = (at, at);
+            Self { of, holding }
+        })
     }
 }
 
+fn is_covered<'a>(
+    version: &Version,
+    Range { start, end }: Range<GroupTime>,
+    others: impl Iterator<Item = &'a Candidate<'a>>,
+) -> bool {
+    let agreed = |it: &Candidate| {
+        let Range { start, end } = it.holding.positions;
+        start..end.min(version.parting_from(it.of.version))
+    };
+    let mut spans = Vec::from_iter(others.map(agreed));
+    spans.sort_by_key(|it| it.start);
+    let go_on = |until: GroupTime, it: Range<_>| match it.start <= until {
+        true => until.max(it.end),
+        false => until,
+    };
+    spans.into_iter().fold(start, go_on) >= end
+}
+
 /// The candidates of one shard and part, oldest first. No report is in two batches, so each can be read by itself.
+///
+/// Tails and segments end at different positions, and would chain days of history into one batch. So a tail is cut.
 pub fn batches<'a>(
     versions: impl Iterator<Item = &'a Compared<'a>>,
     part: Piece,
 ) -> Vec<Vec<Candidate<'a>>> {
-    let mut all = Vec::from_iter(versions.flat_map(|it| it.candidates(part)));
-    all.sort_by_key(|it| it.holding.positions.start);
-    let (mut batches, mut end) = (Vec::<Vec<_>>::new(), GroupTime(0));
-    for it in all {
-        let positions = it.holding.positions.clone();
-        match batches.last_mut().filter(|_| positions.start < end) {
-            Some(batch) => batch.push(it),
-            None => batches.push(vec![it]),
+    let key = |nth, it: &Candidate| {
+        let Range { start, end } = it.holding.positions;
+        (start, std::cmp::Reverse(end), nth)
+    };
+    let all = versions.flat_map(|it| it.candidates(part)).enumerate();
+    let mut waiting = BTreeMap::from_iter(all.map(|(nth, it)| (key(nth, &it), it)));
+    let mut batches = Vec::new();
+    while let Some(((.., nth), first)) = waiting.pop_first() {
+        let (mut end, mut batch) = (first.holding.positions.end, vec![(nth, first)]);
+        while let Some(next) = waiting.first_entry().filter(|it| it.key().0 < end) {
+            let ((.., nth), next) = next.remove_entry();
+            if !next.is_a_tail() {
+                end = end.max(next.holding.positions.end);
+            }
+            batch.push((nth, next));
         }
-        end = end.max(positions.end);
+        for (nth, candidate) in &mut batch {
+            waiting.extend(candidate.cut_at(end).map(|rest| (key(*nth, &rest), rest)));
+        }
+        batches.push(batch.into_iter().map(|it| it.1).collect());
     }
     batches
 }
@@ -274,7 +431,11 @@ impl<'a> Sieve<'a> {
             *first = report.seq.min(*first);
             *first
         });
-        let own = &of.version.state.manifest.erasures;
+        let none = Default::default();
+        let own = match report.position < of.version.shared_until {
+            true => &of.version.state.manifest.erasures,
+            false => &none,
+        };
         report.seq < own.below(report.session)
             || erasures.iter().any(|it| {
                 // Its own history has said exactly how far that one goes.

@@ -42,7 +42,7 @@ pub use self::{
     replay::Replayed,
     sources::{OnDisks, merge},
     tails::Tail,
-    unlisted::{Outline, Unlisted},
+    unlisted::{InStores, Outline, Unlisted},
 };
 use server::{
     Backup, Checkpoint,
@@ -79,6 +79,8 @@ pub struct RestoredShard {
     pub known_until: Option<WallTime>,
     /// Its reports from this date on are lost. `None` if all that it is known to have had are archived.
     pub lost_from: Option<WallTime>,
+    /// It counts reports from then on, whatever else a gap in its sources may hide.
+    pub lacks_its_last: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -230,6 +232,7 @@ pub fn restore(
             sessions,
             known_until,
             lost_from,
+            lacks_its_last: lost_from.is_some(),
         };
         restored.insert(id, shard);
     }

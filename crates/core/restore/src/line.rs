@@ -29,7 +29,8 @@ pub(crate) struct Kept {
     pub expired_before: GroupTime,
     /// For each part, the longest runs of positions.
     runs: [Vec<Range<GroupTime>>; PARTS],
-    /// At these positions, a session is without its reports below some number all the same.
+    /// At these positions, a session is without its reports below some number all the same. If that is 0, any of
+    /// its part's may be missing.
     lacks: Vec<(Range<GroupTime>, SessionId, u64)>,
 }
 
@@ -84,7 +85,11 @@ impl Kept {
         }: Found,
     ) -> bool {
         let is_lacked = |(positions, whose, below): &(Range<_>, _, _)| {
-            *whose == session && seq < *below && positions.contains(&position)
+            let is_meant = match below {
+                0 => Piece::of(*whose) == Piece::of(session),
+                _ => *whose == session && seq < *below,
+            };
+            is_meant && positions.contains(&position)
         };
         self.has_run(Piece::of(session), &(position..GroupTime(position.0 + 1)))
             && !self.lacks.iter().any(is_lacked)

@@ -75,10 +75,18 @@ pub enum Place {
 }
 
 impl Holding {
+    pub(crate) fn has_part(&self, part: Piece) -> bool {
+        match &self.place {
+            Place::Segment { segment, .. } | Place::Store(segment) => !segment.lost.contains(part),
+            Place::Log(_) => true,
+            Place::Upload { object, .. } => object.id.piece == part,
+            Place::Tail { name, .. } => name.parts.contains(part),
+        }
+    }
+
     fn has_any_of(&self, part: Piece, positions: Range<GroupTime>) -> bool {
         positions.start.max(self.positions.start) < positions.end.min(self.positions.end)
-            && !matches!(self.place, Place::Upload { object, .. } if object.id.piece != part)
-            && !matches!(self.place, Place::Tail { name, .. } if !name.parts.contains(part))
+            && self.has_part(part)
     }
 }
 
@@ -144,11 +152,7 @@ impl Refill {
     }
 
     fn has_any_of(&self, part: Piece, positions: Range<GroupTime>) -> bool {
-        let is_lost = |it: &Holding| match it.place {
-            Place::Segment { segment, .. } | Place::Store(segment) => segment.lost.contains(part),
-            _ => false,
-        };
-        (self.holdings.iter()).any(|it| it.has_any_of(part, positions.clone()) && !is_lost(it))
+        (self.holdings.iter()).any(|it| it.has_any_of(part, positions.clone()))
     }
 
     /// Those that each have all of `positions`.

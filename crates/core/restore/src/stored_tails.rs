@@ -11,7 +11,8 @@ use crate::{Holding, Place, Refill};
 use server::{Backup, TailName, state::State, unarchived};
 
 /// A busy shard has thousands of tails, and the new group keeps the segments that they end for good. So beyond this many,
-/// neighbours share one. A damaged tail then costs theirs too.
+/// neighbours share one. The new group is then without a damaged tail's neighbours, whose reports are
+/// [left behind](crate::left_behind).
 const MAX_SEGMENTS: usize = 256;
 
 impl Refill {

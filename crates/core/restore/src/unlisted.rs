@@ -14,9 +14,16 @@ use wire::SessionId;
 
 use crate::{Holding, Place, Refill, replay::after};
 use server::{
-    Backup,
+    Backup, TailName,
     state::{State, bridge::count_up_to},
 };
+
+/// All that holds a shard's reports in some stores, apart from the objects that a manifest lists.
+pub struct InStores {
+    /// Of whichever log. Their vouchers are checked as they are read.
+    pub tails: Vec<TailName>,
+    pub uploads: Vec<Unlisted>,
+}
 
 /// An upload that a server has vouched for, or a segment's pieces on `disks`.
 pub struct Unlisted {
@@ -24,6 +31,31 @@ pub struct Unlisted {
     pub place: Place,
     pub disks: Vec<usize>,
     pub reports: Outline,
+}
+
+impl Unlisted {
+    /// Its writer's log and the one that ends in `state` do not part before this position, by what its reports show.
+    pub(crate) fn shared_until(&self, state: &State) -> GroupTime {
+        let first = self.reports.positions.first();
+        let line_ends = first.and_then(|it| state.line_ends_after(*it));
+        let mut shared_until = line_ends.unwrap_or_default();
+        // Logs go on sharing entries over a blackout. But then no report lies within it.
+        for &position in &self.reports.positions {
+            if position >= shared_until {
+                match state.line_ends_after(position) {
+                    Some(end) if shared_until > GroupTime(0) => shared_until = end,
+                    _ => break,
+                }
+            }
+        }
+        match self.place {
+            Place::Upload { object, .. } if !state.manifest.is_own(object) => {
+                let cut = (state.manifest.cuts.iter()).find(|it| it.flush > self.id.first);
+                shared_until.min(cut.map_or(GroupTime(0), |it| it.end))
+            }
+            _ => shared_until,
+        }
+    }
 }
 
 /// All that is needed to know of some reports.
@@ -38,9 +70,10 @@ pub struct Outline {
 }
 
 impl Outline {
-    pub fn beside(base: &Backup) -> Self {
+    /// For a base whose last entry is at `time`.
+    pub fn beside(time: GroupTime) -> Self {
         Self {
-            base_ends: after(base.rank.time),
+            base_ends: after(time),
             positions: BTreeSet::new(),
             first_later: BTreeMap::new(),
             last: BTreeMap::new(),
@@ -54,6 +87,11 @@ impl Outline {
         if position >= self.base_ends {
             self.first_later.entry(session).or_insert(seq);
         }
+    }
+
+    /// From its first report to its last.
+    pub(crate) fn positions(&self) -> Option<Range<GroupTime>> {
+        Some(*self.positions.first()?..after(*self.positions.last()?))
     }
 
     /// The positions before the base's end at which segment `id` has every report.

@@ -327,6 +327,20 @@ pub struct ArchiveProgress {
 }
 
 impl ArchiveProgress {
+    /// In the obstacle of a purge that waits for the folder of the group that this one replaced. The operator deletes that
+    /// only once this group is healthy, and nothing but the purge waits meanwhile.
+    pub const AWAITS_THE_ORIGINAL: &str = "which this group was restored from";
+
+    /// Whether an obstacle says that something has failed.
+    pub fn is_a_fault(obstacle: &str) -> bool {
+        !obstacle.contains(Self::AWAITS_THE_ORIGINAL)
+    }
+
+    /// Whether it has such an obstacle.
+    pub fn is_held_up(&self) -> bool {
+        self.obstacle.as_deref().is_some_and(Self::is_a_fault)
+    }
+
     /// The obstacle of a shard whose store has a note that the group had left it for `next`, or for none.
     pub fn forgotten_move(next: Option<&str>) -> String {
         format!(

@@ -12,5 +12,6 @@ pub use credentials::credentials_in_environment;
 pub use error::Error;
 pub use location::Location;
 pub use store::{
-    EarlierVersion, Listed, MIN_PART_BYTES, RangeCopies, Store, TRANSFER_TIMEOUT, Upload,
+    CROWDED_AFTER, EarlierVersion, Listed, MIN_PART_BYTES, RangeCopies, Store, TRANSFER_TIMEOUT,
+    Upload,
 };

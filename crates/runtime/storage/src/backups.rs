@@ -3,6 +3,7 @@
 //! ```text
 //! group-5f0c…/backups/12/0-0-3-7-90210-17…  shard 12's latest backup, named by its rank
 //! group-5f0c…/backups/12/0-0-….sessions     in a large shard, the sessions that it has not changed
+//! group-5f0c…/backup-uploads/12/0-0-…       while that backup is being uploaded in parts, the id of its upload
 //! group-5f0c…/layouts/20826-9c41…-1         a layout that a day's backups share, in a large group
 //! group-5f0c…/holds/12/objects              the names of its objects that must not be deleted yet
 //! ```
@@ -30,6 +31,7 @@ pub const HOLD_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
 const HOLD: &str = "objects";
 /// A backup may be replaced between its listing and its reading.
 const MAX_READS: usize = 5;
+const LISTINGS_AT_ONCE: usize = 16;
 
 pub(crate) const BASE_SUFFIX: &str = ".sessions";
 
@@ -55,9 +57,29 @@ pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Erro
     Ok(latest)
 }
 
-/// Every backup that one listing shows.
+/// Every backup that one listing shows. If that would pass over too many delete markers, each shard has its own.
 pub(crate) fn listed(store: &Store, group: u64) -> Result<BTreeSet<(ShardId, Rank)>, Error> {
-    let names = store.names(&format!("group-{group:016x}/backups"))?;
+    let Some(names) = store.names_unless_crowded(&format!("group-{group:016x}/backups"))? else {
+        let shards = shards(store, group)?;
+        let list_share = |nth| -> Result<_, Error> {
+            let mut found = Vec::new();
+            for &shard in shards.iter().skip(nth).step_by(LISTINGS_AT_ONCE) {
+                found.extend(
+                    ranks(store, group, shard)?
+                        .into_iter()
+                        .map(|it| (shard, it)),
+                );
+            }
+            Ok(found)
+        };
+        let shares: [_; LISTINGS_AT_ONCE] = std::array::from_fn(|nth| nth);
+        let found = host::thread::map_in_parallel(shares, list_share).into_iter();
+        return Ok(found
+            .collect::<Result<Vec<_>, _>>()?
+            .concat()
+            .into_iter()
+            .collect());
+    };
     Ok(BTreeSet::from_iter(names.iter().filter_map(|it| {
         let (shard, name) = it.split_once('/')?;
         Some((ShardId(shard.parse().ok()?), Rank::from_name(name)?))
@@ -292,6 +314,15 @@ pub(crate) fn path(group: u64, shard: ShardId, rank: Rank) -> String {
 
 pub(crate) fn base_path(group: u64, shard: ShardId, rank: Rank) -> String {
     path(group, shard, rank) + BASE_SUFFIX
+}
+
+/// Where the ids of its backups' unfinished uploads are. That is apart, so that their delete markers slow no listing of backups.
+pub(crate) fn notes(group: u64, shard: ShardId) -> String {
+    format!("group-{group:016x}/backup-uploads/{shard}")
+}
+
+pub(crate) fn note_path(group: u64, shard: ShardId, rank: Rank) -> String {
+    format!("{}/{rank}", notes(group, shard))
 }
 
 fn holds(group: u64, shard: ShardId) -> String {

@@ -64,8 +64,12 @@ pub fn id_of(piece: Piece) -> PieceId {
 }
 
 pub(crate) fn files(store: &Store, group: u64, shard: ShardId) -> Result<Vec<Files>, Error> {
+    Ok(files_among(store.names(&folder(group, shard))?))
+}
+
+pub(crate) fn files_among(names: Vec<String>) -> Vec<Files> {
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
-    for file in store.names(&folder(group, shard))? {
+    for file in names {
         if let Some((name, kind)) = file.split_once('.') {
             by_name
                 .entry(name.to_owned())
@@ -75,7 +79,7 @@ pub(crate) fn files(store: &Store, group: u64, shard: ShardId) -> Result<Vec<Fil
     }
     let parse =
         |(name, kinds): (String, _)| TailName::parse(&name).map(|name| Files { name, kinds });
-    Ok(by_name.into_iter().filter_map(parse).collect())
+    by_name.into_iter().filter_map(parse).collect()
 }
 
 /// Those that are whole, of whichever log.

@@ -2,11 +2,13 @@
 //!
 //! A shard whose log is taken back may have to make an object again from what a lost purge left. Usually it has repeated
 //! that purge's erasures. If it has not, those reports are lost, though the rest of their part can be read.
+//!
+//! The same record serves for a part that has been salvaged [only as far as its tails go](Lack::of_the_end_of).
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use super::{Asked, Erasure, Manifest, Piece, PieceId};
 
@@ -19,6 +21,32 @@ pub struct Lack {
     pub asked: Option<Asked>,
     /// The object did have the last of them. Otherwise `below` may be far beyond those that it had.
     pub is_exact: bool,
+}
+
+impl Lack {
+    /// Says instead that a part may be without the last reports of any of its sessions. It is under the last of those, so a
+    /// reader of the feed meets it after all that the part has. It needs group version 5.
+    pub fn of_the_end_of(part: Piece, shard: ShardId) -> Self {
+        Self {
+            session: *part.sessions(shard).end(),
+            below: 0,
+            asked: None,
+            is_exact: false,
+        }
+    }
+
+    pub fn is_of_an_end(&self) -> bool {
+        (self.below, self.asked, self.is_exact) == (0, None, false)
+    }
+
+    pub fn is_about(&self, session: SessionId) -> bool {
+        self.session == session
+            || self.is_of_an_end() && Piece::of(self.session) == Piece::of(session)
+    }
+
+    pub fn may_include(&self, session: SessionId, seq: u64) -> bool {
+        self.is_about(session) && (self.is_of_an_end() || seq < self.below)
+    }
 }
 
 /// What the segments of some flushes lack, though this history had not erased it.
@@ -53,7 +81,8 @@ impl Manifest {
                 |it: &Erasure| it.session == lack.session && it.asked.includes(&asked);
             known.iter().rev().any(includes_it)
         };
-        lack.below <= self.erasures.below(lack.session) || lack.asked.is_some_and(includes)
+        !lack.is_of_an_end() && lack.below <= self.erasures.below(lack.session)
+            || lack.asked.is_some_and(includes)
     }
 
     /// Those of any of `flushes` that have been neither erased nor expired since.
@@ -67,7 +96,10 @@ impl Manifest {
     pub(super) fn lose_reports(&mut self, flushes: Range<u64>, lack: Lack) {
         let first_kept = self.first_kept();
         self.lost_reports.retain(|it| it.flushes.end > first_kept);
-        match self.lost_reports.iter_mut().find(|it| it.lack == lack) {
+        let is_the_same = |it: &&mut LostReports| {
+            it.lack == lack && (!lack.is_of_an_end() || overlap(&it.flushes, &flushes))
+        };
+        match self.lost_reports.iter_mut().find(is_the_same) {
             Some(LostReports { flushes: known, .. }) => {
                 *known = known.start.min(flushes.start)..known.end.max(flushes.end)
             }

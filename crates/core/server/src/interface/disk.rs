@@ -472,7 +472,7 @@ pub enum Found {
     Lost { segment: SegmentId, part: Piece },
     /// The part can be read, but has [lost](directory::LostReports) this session's reports.
     LostAlone {
-        session: SessionId,
+        lack: directory::Lack,
         flushes: Range<u64>,
     },
     /// What comes next is, or may be, in the archive, which was not asked or did not answer.

@@ -8,14 +8,17 @@ use std::{fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{Cut, Manifest, Piece, Pieces};
-use keys::{GroupTime, SeriesRank};
-use wire::ShardId;
+use keys::{GroupTime, SeriesRank, WallTime};
+use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::State;
 
 /// Loses ten minutes at most, even if one round fails or its leader dies and the next is as late again.
 pub const USUAL_TAIL_AFTER: std::time::Duration = std::time::Duration::from_secs(240);
+
+/// Any other line is a hash.
+const LINE_OF_A_LOST_SHARD: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TailName {
@@ -64,7 +67,7 @@ pub enum TailErrand {
 }
 
 /// What the store had after a round.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Tailed {
     /// Every earlier report is archived, or in a tail.
     pub whole_until: GroupTime,
@@ -72,6 +75,10 @@ pub struct Tailed {
     pub made_by: Option<GroupTime>,
     /// There are more segments to send, or more tails to delete.
     pub has_more: bool,
+    /// All that it wanted of the round's entries is in the store.
+    pub has_entries: bool,
+    /// The first of its steps that failed. The others have been done.
+    pub failure: Option<String>,
     pub is_empty: bool,
     /// No tail had a report of this many erasures. It is 0 if one had any that has been purged.
     pub clean_of: u32,
@@ -137,6 +144,22 @@ impl TailName {
             && state.line_ends_after(self.made_at).is_some_and(goes_on)
     }
 
+    /// Its writer's log and the one that ends in `state` do not part before this position, though either may end sooner.
+    /// It is 0 if the writer was in a run of entries that `state` never had.
+    pub fn shared_until(&self, state: &State) -> GroupTime {
+        let mut starts = starts_of_runs(state);
+        let began = starts.find(|it| line_from(state, *it) == self.line);
+        began.map_or(GroupTime(0), |it| state.line_ends_after(it).unwrap_or(it))
+    }
+
+    /// Whether its voucher counts, for reports that may be nowhere else. A key from before `cure` does only if the log has
+    /// been taken back, as for an object's voucher, since a lost history has no later one.
+    pub fn is_believed(&self, state: &State, cure: SeriesRank) -> bool {
+        self.key >= cure
+            || self.cut_after(state).is_some()
+            || !state.manifest.cuts.is_empty() && !self.is_of(state)
+    }
+
     /// Where the log that ends in `state` was first taken back after this was made.
     pub(super) fn cut_after<'a>(&self, state: &'a State) -> Option<&'a Cut> {
         state.manifest.cuts.get(self.cuts as usize)
@@ -188,13 +211,110 @@ impl TailName {
     }
 }
 
+/// What a purge keeps of a tail that may be the last copy of some reports.
+impl TailName {
+    /// The tails that take its place, if these of its parts are `sound`. There are none if `state`'s log has all its reports.
+    ///
+    /// One is of that log, for the reports that it has given up, so a salvage or a restore can still use it. The other is
+    /// for those of another history. That is of no log, since it lacks what that history never erased.
+    pub fn successors(&self, state: &State, sound: Pieces, key: SeriesRank) -> Vec<Self> {
+        let own_until = match self
+            .flushes_shared_with(state)
+            .filter(|_| sound == self.parts)
+        {
+            Some(u64::MAX) => self.until,
+            Some(flushes) => state.timeline.start_of(flushes),
+            None => self.from,
+        };
+        let own_until = own_until.clamp(self.from, self.until);
+        let own = Self::new(state, self.from..own_until, sound, key);
+        let other = Self {
+            from: own_until,
+            until: self.until,
+            made_at: state.time.max(self.until),
+            line: xxh3_64(&self.line.to_le_bytes()),
+            ..own
+        };
+        let has_forked = self.until > self.shared_until(state);
+        let is_kept = |(it, has_forked): &(Self, bool)| {
+            let has_any = it.from < it.until && !sound.is_empty();
+            has_any && (*has_forked || it.has_lost_reports_of(state))
+        };
+        let both = [(own, false), (other, has_forked)].into_iter();
+        both.filter(is_kept).map(|it| it.0).collect()
+    }
+
+    /// Likewise in a shard that no longer exists, for a purge by the `manifest` of the root that looks after it.
+    pub fn for_a_lost_shard(
+        &self,
+        manifest: &Manifest,
+        sound: Pieces,
+        key: SeriesRank,
+    ) -> Option<Self> {
+        let erased_at = manifest.erasures.all().iter().map(|it| it.at);
+        (!sound.is_empty()).then(|| Self {
+            made_at: erased_at.fold(self.until, Ord::max),
+            line: LINE_OF_A_LOST_SHARD,
+            cuts: manifest.cuts.len() as u32,
+            erasures: manifest.erasures.count(),
+            key,
+            parts: sound,
+            ..*self
+        })
+    }
+
+    /// If so, it counts that root's erasures and cuts.
+    pub fn is_purged_for_a_lost_shard(&self) -> bool {
+        self.line == LINE_OF_A_LOST_SHARD
+    }
+
+    /// Whether it is an earlier try at that [successor](Self::successors), which will do.
+    pub fn stands_in_for(&self, successor: &Self, manifest: &Manifest) -> bool {
+        (self.positions(), self.line) == (successor.positions(), successor.line)
+            && self.parts.contains(successor.parts)
+            && !self.has_purged(manifest)
+    }
+
+    /// Tells which of its reports `state` has erased, by their sessions, numbers, positions and dates.
+    pub fn erased_by<'a>(
+        &self,
+        state: &'a State,
+    ) -> impl Fn(SessionId, u64, (GroupTime, WallTime)) -> bool + use<'a> {
+        let (shared_until, Manifest { erasures, cuts, .. }) =
+            (self.shared_until(state), &*state.manifest);
+        let last_cut = cuts.last().map(|it| it.at);
+        let uncounted = Vec::from_iter(state.lost_spans().map(|it| it.positions));
+        move |session, seq, saved @ (position, _)| {
+            // With no cut, it is of a fork of which the erasure knew nothing, and nothing says what its numbers mean.
+            let means_it = |it: &directory::Erasure| {
+                it.asked.means(seq, saved, last_cut)
+                    || last_cut.is_none() && it.asked.until.is_none() && position <= it.at
+            };
+            let is_foreign =
+                position >= shared_until || uncounted.iter().any(|it| it.contains(&position));
+            match is_foreign {
+                true => erasures.of(session).any(means_it),
+                false => seq < erasures.below(session),
+            }
+        }
+    }
+}
+
 /// Names the run of entries that has `position`. Logs part only at a blackout or a cut, and each begins a new run.
 fn line_at(state: &State, position: GroupTime) -> u64 {
+    let began = starts_of_runs(state).filter(|it| *it <= position).max();
+    line_from(state, began.unwrap_or_default())
+}
+
+fn starts_of_runs(state: &State) -> impl Iterator<Item = GroupTime> {
     let blackouts = state.calendar.blackouts().iter().map(|it| it.end);
-    let breaks = blackouts.chain(state.manifest.cuts.iter().map(|it| it.at));
-    let began = breaks.filter(|it| *it <= position).max();
+    let cuts = state.manifest.cuts.iter().map(|it| it.at);
+    [GroupTime(0)].into_iter().chain(blackouts).chain(cuts)
+}
+
+fn line_from(state: &State, began: GroupTime) -> u64 {
     let log = state.ledger.log_number.unwrap_or_default();
-    xxh3_64([began.unwrap_or_default().0.to_le_bytes(), log.to_le_bytes()].as_flattened())
+    xxh3_64([began.0.to_le_bytes(), log.to_le_bytes()].as_flattened())
 }
 
 /// The positions of the reports that are neither archived nor expired, but for those of the last millisecond, which may

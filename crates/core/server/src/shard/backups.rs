@@ -60,6 +60,7 @@ struct Taken {
     cure: SeriesRank,
     requests: u64,
     stage: Stage,
+    expired_until: GroupTime,
     manifest: Arc<Manifest>,
     directory: Arc<Directory>,
 }
@@ -78,8 +79,26 @@ impl Taken {
             }
             self.directory = directory.clone();
         }
-        (self.requests, self.stage) == (requests, state.stage)
-            && self.rank.series == state.ledger.series_rank()
+        // All are listed, so that a new one cannot be missed.
+        let State {
+            stage,
+            ledger,
+            timeline,
+            // The callers compare it.
+            manifest: _,
+            // These ask for a backup when they need one, or go with reports, which tails and routine backups see to.
+            mail: _,
+            alarms: _,
+            unknown: _,
+            calendar: _,
+            time: _,
+            reports: _,
+            inherited_until: _,
+            term_ends: _,
+        } = state;
+        (self.requests, self.stage) == (requests, *stage)
+            && self.rank.series == ledger.series_rank()
+            && self.expired_until == timeline.starts
     }
 }
 
@@ -221,6 +240,7 @@ impl Backups {
             cure: secret.handshake.store_certificate().terms.cure,
             requests: self.requests,
             stage: state.stage,
+            expired_until: state.timeline.starts,
             manifest: state.manifest.clone(),
             directory: directory.clone(),
         });

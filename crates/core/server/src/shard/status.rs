@@ -78,12 +78,16 @@ impl Shard {
         status.awaits_endings = self.replay.awaits_the_list && ledger.owes_endings();
         let view = history_view(&self.state, &self.memtable, replica, cx);
         let archive = self.history.archive_progress(&view);
+        let obstacles = [
+            self.replay.obstacle.clone(),
+            archive.obstacle,
+            self.backups.obstacle.clone(),
+            self.footprints.obstacle.clone(),
+            self.tails.obstacle(),
+        ];
         status.archive = ArchiveProgress {
-            obstacle: (self.replay.obstacle.clone())
-                .or(archive.obstacle)
-                .or(self.backups.obstacle.clone())
-                .or(self.footprints.obstacle.clone())
-                .or(self.tails.obstacle()),
+            obstacle: (obstacles.into_iter().flatten())
+                .min_by_key(|it| !ArchiveProgress::is_a_fault(it)),
             lacks_s: (self.leader.as_ref())
                 .and_then(|_| {
                     self.tails.lack(

@@ -124,7 +124,7 @@ impl Tails {
         }
         held.until = timeline.last_flush_end();
         (held.entries).extend(entries.iter().filter(|it| has_reports(it)).cloned());
-        let sent = self.last.map(|it| it.whole_until).unwrap_or_default();
+        let sent = self.last.as_ref().map_or(GroupTime(0), |it| it.whole_until);
         held.let_go_before(sent.max(unarchived(state).start));
     }
 
@@ -135,7 +135,7 @@ impl Tails {
         memtable: &Memtable,
         cx: &Context,
     ) -> Option<(GroupTime, GroupTime)> {
-        let sent = self.last.map(|it| it.whole_until).unwrap_or_default();
+        let sent = self.last.as_ref().map_or(GroupTime(0), |it| it.whole_until);
         let (from, timeline) = (sent.max(unarchived(state).start), &state.timeline);
         if from >= timeline.end {
             return None;
@@ -202,7 +202,7 @@ impl Tails {
             let is_paused = archive_for(cx).is_some_and(|it| it.paused);
             *self = Self {
                 settings,
-                last: self.last.filter(|_| is_paused),
+                last: self.last.take().filter(|_| is_paused),
                 awaited: Vec::from_iter(self.awaited.drain(..).filter(|_| is_paused)),
                 last_made_at: self.last_made_at,
                 ..Self::new(cx.now)
@@ -250,7 +250,10 @@ impl Tails {
     }
 
     fn errand_due(&self, state: &State, cx: &Context) -> Option<TailErrand> {
-        let (erasures, last) = (&state.manifest.erasures, self.last.unwrap_or_default());
+        let (erasures, last) = (
+            &state.manifest.erasures,
+            self.last.clone().unwrap_or_default(),
+        );
         let tidy_every = match erasures.finished() < erasures.rewritten() {
             true if last.clean_of < erasures.rewritten() => AWAITED_REST,
             false if last.is_empty => cx.tail_after * IDLE_ROUNDS,
@@ -271,32 +274,30 @@ impl Tails {
         let Some(round) = self.under_way.take_if(|it| it.made_at == made_at) else {
             return;
         };
-        match outcome {
-            Ok(tailed) => {
-                (self.failures, self.failure, self.not_before) = (0, None, now + REST);
-                match round.errand {
-                    TailErrand::CatchUp => self.held.let_go_before(round.until),
-                    TailErrand::Tidy => {}
-                    TailErrand::Unload(sent) => return self.held.let_go_before(sent.end),
-                }
-                let (is_full, last) = (self.awaited.len() >= MAX_AWAITED, self.awaited.last_mut());
-                match (tailed.made_by, last) {
-                    (None, _) => {}
-                    (Some(made_by), Some(last)) if is_full || made_by <= last.later_than => {
-                        last.later_than = last.later_than.max(made_by)
-                    }
-                    (Some(later_than), _) => self.awaited.push(AwaitedBackup {
-                        later_than,
-                        lacks_from: self.first_from.map(|it| it.1),
-                        is_a_guess: self.last.is_none(),
-                    }),
-                }
-                (self.last, self.looked_at) = (Some(tailed), now);
+        self.failure =
+            (outcome.as_ref()).map_or_else(|it| Some(it.clone()), |it| it.failure.clone());
+        self.failures = self.failure.as_ref().map_or(0, |_| self.failures + 1);
+        self.not_before = now + LONGEST_REST.min(REST * (1 << self.failures.min(8)));
+        // What it did send needs a backup, whatever else has failed.
+        if let Ok(tailed) = outcome {
+            match round.errand {
+                TailErrand::CatchUp if tailed.has_entries => self.held.let_go_before(round.until),
+                TailErrand::CatchUp | TailErrand::Tidy => {}
+                TailErrand::Unload(sent) => return self.held.let_go_before(sent.end),
             }
-            Err(why) => {
-                (self.failures, self.failure) = (self.failures + 1, Some(why));
-                self.not_before = now + LONGEST_REST.min(REST * (1 << self.failures.min(8)));
+            let (is_full, last) = (self.awaited.len() >= MAX_AWAITED, self.awaited.last_mut());
+            match (tailed.made_by, last) {
+                (None, _) => {}
+                (Some(made_by), Some(last)) if is_full || made_by <= last.later_than => {
+                    last.later_than = last.later_than.max(made_by)
+                }
+                (Some(later_than), _) => self.awaited.push(AwaitedBackup {
+                    later_than,
+                    lacks_from: self.first_from.map(|it| it.1),
+                    is_a_guess: self.last.is_none(),
+                }),
             }
+            (self.last, self.looked_at) = (Some(tailed), now);
         }
     }
 }

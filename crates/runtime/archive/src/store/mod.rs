@@ -4,6 +4,7 @@ mod bulk;
 mod clock;
 mod folder;
 mod foreign_keys;
+mod listing;
 mod range_copies;
 mod threads;
 mod upload;
@@ -11,7 +12,7 @@ mod versions;
 
 use std::{
     any::Any,
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
@@ -44,6 +45,7 @@ use self::{
     versions::Versions,
 };
 pub use self::{
+    listing::CROWDED_AFTER,
     range_copies::{MIN_PART_BYTES, RangeCopies},
     upload::Upload,
     versions::EarlierVersion,
@@ -62,7 +64,6 @@ const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
 const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 const CLOSED_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_REMEMBERED: usize = 8;
-const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
     backend: Backend,
@@ -73,6 +74,8 @@ pub struct Store {
     required_marks: RequiredMarks,
     /// By their hashes, the latest first.
     remembered: Mutex<VecDeque<Remembered>>,
+    /// How long the last listing of each took.
+    slow_folders: Mutex<BTreeMap<String, Duration>>,
 }
 
 type Remembered = ([u8; 32], Arc<dyn Any + Send + Sync>);
@@ -178,6 +181,7 @@ impl Store {
             counts: Counts::default(),
             required_marks: RequiredMarks::default(),
             remembered: Mutex::default(),
+            slow_folders: Mutex::default(),
         }
     }
 
@@ -413,53 +417,6 @@ impl Store {
             read.map_err(|error| Error::Unavailable(format!("{folder} cannot be listed: {error}")))
         });
         names.inspect_err(|_| _ = self.counts.failures.fetch_add(1, Relaxed))
-    }
-
-    pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
-        let (mut objects, mut listed) = (self.objects()?.list(Some(&folder.into())), Vec::new());
-        // No error may be passed over: the stream ends at its first, so the rest would seem absent.
-        while let Some(object) = self.wait_for(TRANSFER_TIMEOUT, objects.try_next())? {
-            let name = object
-                .location
-                .as_ref()
-                .strip_prefix(folder)
-                .unwrap_or_default()
-                .trim_start_matches('/');
-            // Many programs write an empty object, `FOLDER/`, to stand for the folder itself.
-            if name.is_empty() {
-                continue;
-            }
-            listed.push(Listed {
-                name: name.into(),
-                bytes: object.size,
-                modified: match &self.backend {
-                    Backend::Real { .. } => object.last_modified.into(),
-                    Backend::InMemory { date_of, .. } => date_of(&object.location),
-                },
-            });
-        }
-        self.counts
-            .requests
-            .fetch_add(1 + listed.len() as u64 / LIST_PAGE_OBJECTS, Relaxed);
-        Ok(listed)
-    }
-
-    /// The names of the folders at the top of the store.
-    pub fn folders(&self) -> Result<Vec<String>, Error> {
-        let objects = self.objects()?;
-        let found = self.request(TRANSFER_TIMEOUT, objects.list_with_delimiter(None))?;
-        Ok(found.common_prefixes.iter().map(Key::to_string).collect())
-    }
-
-    /// Likewise within `folder`.
-    pub fn folders_in(&self, folder: &str) -> Result<Vec<String>, Error> {
-        let objects = self.objects()?;
-        let found = self.request(
-            TRANSFER_TIMEOUT,
-            objects.list_with_delimiter(Some(&folder.into())),
-        )?;
-        let names = found.common_prefixes.iter().filter_map(Key::filename);
-        Ok(names.map(String::from).collect())
     }
 
     /// A bucket copies the object itself, so that its bytes do not pass through this machine. The request is never repeated.

@@ -7,17 +7,20 @@ use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Work, backup_bases, connect, spawn};
+use super::{Connection, Work, backup_bases, connect, spawn};
 use crate::{
     backups,
     disk::checksummed,
     layouts::{self, Stored},
+    lock,
     shared::Shared,
 };
 
 /// In a pause no backup is deleted, since a program that copies the store may have listed it. But vehicles may be
 /// enrolled all through a long one, so beyond this many each replaces the last.
 const KEPT_IN_A_PAUSE: usize = 16;
+/// Each may take a whole timeout, and the backup is not confirmed meanwhile.
+const MAX_FAILED_DELETIONS: usize = 2;
 
 pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     let (shard, rank) = (backup.shard, backup.rank);
@@ -40,12 +43,24 @@ pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     }
 }
 
-/// A store that cannot be listed gives no evidence.
+/// One that lacks its base or its layout is as good as missing. A store that cannot be listed gives no evidence.
 pub fn look_for_backup(shared: &Arc<Shared>, shard: ShardId, rank: Rank) {
+    let is_missing = move |connection: &Connection| {
+        let pieces = lock(&connection.pieces_of_backups).get(&shard).cloned();
+        let pieces = pieces
+            .filter(|it| it.0 == rank)
+            .map_or(Vec::new(), |it| it.1);
+        connection.call(|store| {
+            let last = backups::latest_of(store, connection.group, shard)?;
+            let mut is_missing = last < Some(rank);
+            for piece in pieces.iter().filter(|_| last == Some(rank)) {
+                is_missing |= store.size(piece)?.is_none();
+            }
+            Ok(is_missing)
+        })
+    };
     spawn(shared, Work::FindBackup(shard), move |shared| {
-        let listed = connect(shared, None)
-            .and_then(|it| it.call(|store| backups::ranks(store, it.group, shard)));
-        if listed.is_ok_and(|all| all.iter().all(|it| *it < rank)) {
+        if connect(shared, None).and_then(|it| is_missing(&it)) == Ok(true) {
             shared.done(Done::BackupIsMissing { shard, rank });
         }
     });
@@ -87,8 +102,9 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
             stored.layout.and(tidies_after),
         )
     };
+    let note = backups::note_path(group, shard, rank);
     let checksum = connection.call(|store| {
-        put_beside(store, &pieces, &path, &bytes)?;
+        put_beside(store, &pieces, (&path, &note), &bytes)?;
         store.checksum(&path, |bytes| shared.archive.throttle.spend(bytes))
     })?;
     // The archive may have been paused since, to be copied.
@@ -104,6 +120,7 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
             "it does not list {path} beside the last backup"
         )));
     }
+    lock(&connection.pieces_of_backups).insert(shard, (rank, pieces));
     // A log that has been taken back is in a new series, and may lack a revocation that the last one's backup has.
     // Only a lost history's last says how far its erasures go in the other copies that were taken of it.
     let last_before = |series| earlier.iter().rfind(|it| it.series < series);
@@ -111,13 +128,22 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         let is_last_of_series = earlier.iter().rfind(|last| last.series == it.series) == Some(it);
         Some(it) == last_before(rank.series) || it.series < history && is_last_of_series
     };
-    earlier
-        .iter()
-        .filter(|it| !is_kept(it))
-        .skip(if is_paused { KEPT_IN_A_PAUSE } else { 0 })
-        .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))?;
+    // The backup is stored, whatever becomes of these. The next one tries again, and a purge waits for any that matters.
+    let replaced = earlier.iter().filter(|it| !is_kept(it));
+    let replaced = Vec::from_iter(replaced.skip(if is_paused { KEPT_IN_A_PAUSE } else { 0 }));
+    let delete = |it: &Rank| store.delete(&backups::path(group, shard, *it)).err();
+    let mut failures = Vec::from_iter(
+        replaced
+            .into_iter()
+            .rev()
+            .filter_map(delete)
+            .take(MAX_FAILED_DELETIONS),
+    );
     if base.is_some() && !is_paused {
-        backup_bases::delete_unused(store, (group, shard), rank)?;
+        failures.extend(backup_bases::delete_unused(store, (group, shard), rank).err());
+    }
+    if let Some(error) = failures.first() {
+        tracing::warn!("cannot delete the earlier backups of shard {shard}: {error}");
     }
     if let Some(shards) = tidies_after.filter(|_| !is_paused) {
         let delete = |path: &String| connect(shared, Some(epoch))?.store.delete(path);
@@ -133,11 +159,18 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
 ///
 /// Requests may reach another store for a while. The upload's store is fixed between that look and this one, and no one
 /// spell can cover both and spare it. See journal/bug-3580-a-backup-landed-without-its-base.md.
-fn put_beside(store: &Store, pieces: &[String], path: &str, bytes: &[u8]) -> Result<(), Error> {
-    if pieces.is_empty() {
-        return store.put(path, bytes);
+///
+/// An upload in parts leaves a `note`, by which [a purge](super::earlier_backups) aborts it if it is never finished.
+fn put_beside(
+    store: &Store,
+    pieces: &[String],
+    (path, note): (&str, &str),
+    bytes: &[u8],
+) -> Result<(), Error> {
+    let mut upload = store.upload(path).noted_in(note.into());
+    if !pieces.is_empty() {
+        upload = upload.pinned()?;
     }
-    let mut upload = store.upload(path).pinned()?;
     for piece in pieces {
         if store.size(piece)?.is_none() {
             return Err(Error::Unavailable(format!("it has lost {piece}")));

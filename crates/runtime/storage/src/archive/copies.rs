@@ -100,13 +100,16 @@ pub(super) fn obstacle(
     match find(store, group, shard, manifest) {
         Ok(found) => found.map(|(other, is_original)| {
             let what = match is_original {
-                true => "which this group was restored from; delete that folder if that group has stopped for good",
-                false => "a copy that `wrenfield restore` made in the same store; delete that folder if it was a rehearsal",
+                true => format!(
+                    "{}; delete that folder if that group has stopped for good",
+                    types::ArchiveProgress::AWAITS_THE_ORIGINAL
+                ),
+                false => "a copy that `wrenfield restore` made in the same store; delete that folder if it was a rehearsal".into(),
             };
             format!(
                 "erased reports are still in group-{other:016x}/, {what}, and any earlier versions of its objects too. \
                  Otherwise repeat the erasure in that group with \
-                 --now, and then delete {}/{other:016x}-*, after which no purge here waits for that group",
+                 --now, and with an --until date if later reports are to stay. Then delete {}/{other:016x}-*, after which no purge here waits for that group",
                 notes(group, shard)
             )
         }),

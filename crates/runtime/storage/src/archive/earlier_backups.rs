@@ -30,10 +30,20 @@ pub(super) fn purge(
         return Ok(true);
     };
     let (store, group, shard) = (&connection.store, connection.group, sweep.shard);
+    // These come first, so that the listing shows any that has been finished meanwhile.
+    let mut unfinished = store.names(&backups::notes(group, shard))?;
+    unfinished.retain(|it| is_doomed(it));
+    let to_abort = unfinished.iter().filter_map(|it| Rank::from_name(it));
+    for rank in to_abort.filter(|_| may_delete) {
+        let store = &connect(shared, Some(sweep.epoch))?.store;
+        let note = backups::note_path(group, shard, rank);
+        store.abort_noted_upload(&backups::path(group, shard, rank), &note)?;
+        store.delete(&note)?;
+    }
     let mut ranks = backups::ranks(store, group, shard)?;
     ranks.retain(|it| is_doomed(&it.to_string()));
     if !may_delete {
-        return Ok(ranks.is_empty());
+        return Ok(ranks.is_empty() && unfinished.is_empty());
     }
     if let Some(last) = ranks.last()
         && backups::read(store, group, shard)?.is_none_or(|latest| latest.rank <= *last)

@@ -14,6 +14,7 @@ pub(crate) mod fence;
 pub(crate) mod footprints;
 pub mod indexes;
 mod inspect;
+mod known_tails;
 mod last_backup;
 mod names;
 mod object;
@@ -30,6 +31,7 @@ mod send_tails;
 mod splice;
 mod strays;
 mod sweep;
+mod tail_writer;
 mod traces;
 mod transfer;
 mod upload;
@@ -93,6 +95,8 @@ pub struct Connection {
     group: u64,
     store: Store,
     bases: Mutex<backup_bases::Bases>,
+    /// The last backup that this server stored of each shard, and the paths of the objects that it cannot be read without.
+    pieces_of_backups: Mutex<BTreeMap<ShardId, (server::Rank, Vec<String>)>>,
     cache: Mutex<Cache>,
     /// Taken before `cache`.
     fetches: Mutex<object::Fetches>,
@@ -102,6 +106,7 @@ pub struct Connection {
     /// For each shard, a range that a query could not get, until a sample has got it.
     refused: Mutex<BTreeMap<ShardId, (Object, Range<u64>)>>,
     scrubs: Mutex<BTreeMap<ShardId, scrub_tails::Scrub>>,
+    known_tails: Mutex<BTreeMap<ShardId, known_tails::Known>>,
     /// What the store last showed, and when.
     range_copies: Mutex<Option<(archive::RangeCopies, Instant)>>,
 }
@@ -251,12 +256,14 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
             group: directory.group,
             store,
             bases: Mutex::default(),
+            pieces_of_backups: Mutex::default(),
             cache: Mutex::new(Cache::new(CACHE_BYTES)),
             fetches: Mutex::default(),
             failure: Mutex::default(),
             owned: Mutex::default(),
             refused: Mutex::default(),
             scrubs: Mutex::default(),
+            known_tails: Mutex::default(),
             range_copies: Mutex::default(),
         }))
         .clone())

@@ -104,9 +104,12 @@ pub(super) fn salvage(
             written => return Ok(Some((written?, source.lacks()))),
         }
     }
-    let from_tails =
-        state.map(|it| salvage_tails::write(shared, connection, folder, (it, id), belongs));
-    Ok(from_tails.transpose()?.flatten().map(|it| (it, Vec::new())))
+    let Some(state) = state else {
+        return Ok(None);
+    };
+    // An object that would have it all may yet get its voucher, or be put back.
+    let needs_all = (objects_of(connection, shard)?.iter()).any(|it| has_them(it.0));
+    salvage_tails::write(shared, connection, folder, (state, id), belongs, needs_all)
 }
 
 /// An object that a part may be made from.

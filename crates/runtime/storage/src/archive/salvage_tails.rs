@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use archive::Error;
-use directory::PieceId;
+use directory::{Lack, PieceId};
 use restore::{Holding, Place, Refill};
 use segments::{Folder, NewFile, Part, Report, Source, Writer};
 use server::{TailName, TailSalvage, salvageable_from_tails, state::State};
@@ -26,20 +26,22 @@ pub(super) fn find(
     Ok(salvageable_from_tails(state, listed, cure))
 }
 
-/// Writes the reports that `belong` to the lost part `id`. `None` if the tails that are as their vouchers say leave a gap.
+/// Writes the reports that `belong` to the lost part `id`, and says what it then lacks. `None` if the tails that are as
+/// their vouchers say leave a gap, or if they end early and it `needs_all`.
 pub(super) fn write(
     shared: &Shared,
     connection: &Connection,
     folder: &Folder,
     (state, id): (&State, PieceId),
     belong: impl Fn(&Report<&[u8]>) -> bool,
-) -> Result<Option<NewFile>, Failed> {
+    needs_all: bool,
+) -> Result<Option<(NewFile, Vec<Lack>)>, Failed> {
     let (shard, unavailable) = (folder.shard(), segments::Error::Unavailable(id));
     let roots = Arc::new(shared.directory().ok_or(unavailable)?.roots().clone());
     let mut found = find(shared, connection, (shard, state))?.into_iter();
     let is_wanted =
         |it: &TailSalvage| it.segment.flushes() == id.segment.flushes() && it.part == id.piece;
-    let Some(salvage) = found.find(is_wanted) else {
+    let Some(salvage) = found.find(is_wanted).filter(|it| it.is_whole || !needs_all) else {
         return Ok(None);
     };
     let holding = |name: TailName| Holding {
@@ -76,10 +78,13 @@ pub(super) fn write(
         };
         Ok(Some(Part::open(source, shard, in_tails)?))
     };
-    let Some(inputs) = refill.cover(&state.positions_of(id.segment), open)? else {
+    let Some(inputs) = refill.cover(&salvage.positions, open)? else {
         return Ok(None);
     };
-    Ok(Some(merge(shared, folder, &inputs, id, belong)?))
+    let belong = |it: &Report<&[u8]>| it.position_ms < salvage.positions.end.0 && belong(it);
+    let lack = (!salvage.is_whole).then(|| Lack::of_the_end_of(id.piece, shard));
+    let file = merge(shared, folder, &inputs, id, belong)?;
+    Ok(Some((file, Vec::from_iter(lack))))
 }
 
 fn merge(

@@ -53,15 +53,16 @@ pub(super) fn damaged(connection: &Connection, round: &TailRound) -> BTreeSet<Ta
 }
 
 /// Reads those of the tails that are due. The shard could send the `live` ones again, but not the `last_copies`. Returns
-/// whether it has left some for another round.
+/// whether it has left some for another round. It passes over the names before `start`.
 pub(super) fn scrub(
     shared: &Shared,
     connection: &Connection,
     round: &TailRound,
     (live, last_copies): (&[TailName], &BTreeSet<TailName>),
+    start: &str,
 ) -> bool {
     let mut scrub = (lock(&connection.scrubs).remove(&round.shard)).unwrap_or_default();
-    let has_more = scrub.go_on(shared, connection, round, live, last_copies);
+    let has_more = scrub.go_on(shared, connection, round, (live, last_copies), start);
     lock(&connection.scrubs).insert(round.shard, scrub);
     // If the store is down, the next round says so, and then goes on from here.
     has_more.unwrap_or(false)
@@ -73,8 +74,8 @@ impl Scrub {
         shared: &Shared,
         connection: &Connection,
         round: &TailRound,
-        live: &[TailName],
-        last_copies: &BTreeSet<TailName>,
+        (live, last_copies): (&[TailName], &BTreeSet<TailName>),
+        start: &str,
     ) -> Result<bool, Error> {
         let (now, began) = (round.state.time, Instant::now());
         let compared_lately = |at: GroupTime| at <= now && now < at + round.tail_after / 2;
@@ -83,7 +84,9 @@ impl Scrub {
         }
         let listed = match live.is_empty() && last_copies.is_empty() && self.damaged.is_empty() {
             true => BTreeMap::new(),
-            false => list(connection, round)?,
+            // A purge must learn whether each last copy is worth waiting for.
+            false if !last_copies.is_empty() => list(connection, round, "")?,
+            false => list(connection, round, start)?,
         };
         self.stamps.retain(|it, _| listed.contains_key(it));
         self.damaged.retain(|it| listed.contains_key(it));
@@ -154,10 +157,14 @@ fn next_reading(name: TailName, time: GroupTime, period: Duration) -> GroupTime 
     GroupTime(first.0 + late.next_multiple_of(period))
 }
 
-fn list(connection: &Connection, round: &TailRound) -> Result<BTreeMap<TailName, Stamps>, Error> {
+fn list(
+    connection: &Connection,
+    round: &TailRound,
+    start: &str,
+) -> Result<BTreeMap<TailName, Stamps>, Error> {
     let folder = tails::folder(connection.group, round.shard);
     let mut found = BTreeMap::<_, Stamps>::new();
-    for file in connection.call(|store| store.list(&folder))? {
+    for file in connection.call(|store| store.list_after(&folder, start))? {
         let kind = file.name.split_once('.').map(|it| it.1);
         let place = ([PARTS_FILE, VOUCHER_FILE].into_iter()).position(|it| kind == Some(it));
         if let Some((name, place)) = tails::name_of(&file.name).zip(place) {

@@ -264,9 +264,21 @@ enum Left {
 }
 
 /// `None` if it has no reports.
-fn last_date_in(part: &Part) -> Result<Option<WallTime>, segments::Error> {
+pub(super) fn last_date_in(part: &Part) -> Result<Option<WallTime>, segments::Error> {
     let dates = part.statistics()?.range_of("received_ms");
     Ok(dates.map(|it| WallTime(it.end().cast_unsigned())))
+}
+
+/// In which a lost shard ended, by its last backup.
+pub(super) fn last_stretch_of(
+    connection: &Connection,
+    shard: ShardId,
+) -> Result<Option<Stretch>, Error> {
+    let backup = backups::read(&connection.store, connection.group, shard)?;
+    Ok(backup.map(|Backup { group, .. }| {
+        let recoveries = group.layout.unsafe_recoveries.count;
+        (group.signed.history_rank(), recoveries)
+    }))
 }
 
 impl Stray {
@@ -473,11 +485,7 @@ impl Stray {
         if self.shard == sweep.shard || !erasures.iter().any(goes_by_it) {
             return Ok(None);
         }
-        let backup = backups::read(&connection.store, connection.group, self.shard)?;
-        Ok(backup.map(|Backup { group, .. }| {
-            let recoveries = group.layout.unsafe_recoveries.count;
-            (group.signed.history_rank(), recoveries)
-        }))
+        last_stretch_of(connection, self.shard)
     }
 
     /// Whether it is another part of the same segment.

@@ -368,6 +368,7 @@ impl<'a> Reader<'a> {
             ..
         } = gathered;
         let (mut obstacle, mut stopped_at, mut opened) = (None, None, Opened::new());
+        let mut stopped_in = None;
         let first = match *resume_at {
             Some(flush) => self
                 .segments
@@ -468,6 +469,7 @@ impl<'a> Reader<'a> {
                 Ok(ControlFlow::Break(Some(report.seq)))
             });
             stopped_at = visited.inspect_err(read_ahead)?.break_value().flatten();
+            stopped_in = stopped_at.map(|_| self.segments[place].id.first);
             if stopped_at.is_some() || !reports.is_empty() && Instant::now() >= self.page_due {
                 break;
             }
@@ -475,20 +477,26 @@ impl<'a> Reader<'a> {
         match obstacle {
             _ if !reports.is_empty() => Ok(gathered.take()),
             Some(obstacle) => obstacle.into_outcome().map(Some),
-            None if let Some(lost) = self.lost_alone(session, seqs.start) => Ok(Some(lost)),
+            None if let Some(lost) = self.lost_alone((session, seqs.start), stopped_in) => {
+                Ok(Some(lost))
+            }
             None => Ok((since.0 > 0).then_some(Found::Expired {
                 first_kept: stopped_at,
             })),
         }
     }
 
-    /// Explains why no segment has a report, if one was made again from an object that may have lacked it.
-    fn lost_alone(&self, session: SessionId, seq: u64) -> Option<Found> {
+    /// Explains why no segment has a report, if one was made again from an object that may have lacked it. A later
+    /// report may have been found in the segment that begins with flush `found_in`, so it is not that one's end.
+    fn lost_alone(&self, (session, seq): (SessionId, u64), found_in: Option<u64>) -> Option<Found> {
         let flushes = self.segments.first()?.id.first..self.segments.last()?.id.last + 1;
         let mut lost = self.manifest.lost_reports_in(flushes);
-        let lost = lost.find(|it| it.lack.session == session && seq < it.lack.below)?;
+        let lost = lost.find(|it| {
+            let is_later = it.lack.is_of_an_end() && found_in.is_some_and(|at| at < it.flushes.end);
+            it.lack.may_include(session, seq) && !is_later
+        })?;
         Some(Found::LostAlone {
-            session,
+            lack: lost.lack,
             flushes: lost.flushes.clone(),
         })
     }

@@ -14,7 +14,7 @@ use restore::{
 use segments::{FIRST_KEY, Part, Report};
 use wire::ShardId;
 
-use super::{StoppedDisk, Stores, refill::Reader};
+use super::{StoppedDisk, Stores, Vouchers, refill::Reader, unlisted};
 
 /// The name of a part that is made in memory from a log's entries.
 const UNLISTED: SegmentId = SegmentId {
@@ -30,25 +30,52 @@ pub struct Places<'a> {
     pub stores: Stores<'a>,
 }
 
-/// Shows `keep` each such report once, with its vehicle's name. Returns the shards of which the versions list more, that
-/// none of these places can give.
+/// What the versions list or count, and none of the places can give.
+#[derive(Default)]
+pub struct Unread {
+    pub shards: BTreeSet<ShardId>,
+    /// Some of it is not in the restored group's history, so the restore has not named it as lost.
+    pub is_news: bool,
+}
+
+/// The versions that the `stores` have of one of `group`'s shards in tails and uploads, beside those of all shards that
+/// are `known` from disks and backups.
+pub fn unlisted_versions(
+    stores: &Stores<'_>,
+    vouchers: &Vouchers<'_>,
+    (group, shard): (u64, ShardId),
+    known: &[Version],
+) -> Result<Vec<Version>, archive::Error> {
+    let known = Vec::from_iter((known.iter()).filter(|it| (it.group, it.shard) == (group, shard)));
+    let latest = Version::latest_state(shard, &known);
+    let may_matter = |object| !known.iter().any(|it| it.accounts_for(object));
+    let (whose, beside) = ((group, shard), (&*latest.manifest, latest.time));
+    let found = unlisted::in_stores(stores, whose, beside, vouchers, may_matter)?;
+    let believed = (vouchers.roots, vouchers.since);
+    Ok(Version::all_in_stores(whose, &known, found, believed))
+}
+
+/// Shows `keep` each such report once, with its vehicle's name.
 pub fn read_left_behind<E: From<archive::Error> + From<segments::Error>>(
     versions: &[Version],
     (lines, mut sieve): (&[(ShardId, Line)], Sieve<'_>),
     places: &Places<'_>,
     mut keep: impl FnMut(Report<&[u8]>, Option<&str>) -> Result<(), E>,
-) -> Result<BTreeSet<ShardId>, E> {
+) -> Result<Unread, E> {
     let mut by_shard = BTreeMap::<_, Vec<_>>::new();
     for it in versions {
         (by_shard.entry(it.shard).or_default()).push(Compared::new(it, lines));
     }
-    let mut unread = BTreeSet::new();
+    let mut unread = Unread::default();
     for (&shard, versions) in &by_shard {
         for part in Piece::PARTS {
-            for batch in batches(versions.iter(), part) {
-                let (opened, parts) = open(&batch, part, places)?;
-                let is_unread = |it: &Candidate| !it.is_covered_by(opened.iter().copied());
-                unread.extend(batch.iter().any(is_unread).then_some(shard));
+            let (batches, mut read) = (batches(versions.iter(), part), Vec::new());
+            for batch in &batches {
+                let (opened, parts) = open(batch, part, places)?;
+                for it in (batch.iter()).filter(|it| !it.is_covered_by(opened.iter().copied())) {
+                    unread.shards.insert(shard);
+                    unread.is_news |= !it.of.is_shared(&it.holding.positions);
+                }
                 let mut seen = (None, BTreeSet::new());
                 let stop = segments::interleave_numbered(&parts, FIRST_KEY, |nth, report| {
                     let (of, session) = (opened[nth].of, report.session);
@@ -61,7 +88,8 @@ pub fn read_left_behind<E: From<archive::Error> + From<segments::Error>>(
                         position: GroupTime(report.position_ms),
                         received: WallTime(report.received_ms),
                     };
-                    if sieve.is_left_behind(of, found)
+                    if opened[nth].has(found.position)
+                        && sieve.is_left_behind(of, found)
                         && seen.1.insert((found.seq, found.position))
                         && let name = versions.iter().find_map(|it| it.version.name_of(session))
                         && let Err(error) = keep(report, name)
@@ -73,6 +101,11 @@ pub fn read_left_behind<E: From<archive::Error> + From<segments::Error>>(
                 if let ControlFlow::Break(error) = stop {
                     return Err(error);
                 }
+                read.extend(opened);
+            }
+            if (versions.iter()).any(|it| it.counts_more_than(&read, versions)) {
+                unread.shards.insert(shard);
+                unread.is_news = true;
             }
         }
     }

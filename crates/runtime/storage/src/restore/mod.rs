@@ -17,7 +17,7 @@ use std::{
 use archive::{Error, Store};
 use directory::{LogId, Object, PieceId, Pieces, Roots, Segment};
 use keys::{ClockOffset, SeriesRank, WallTime};
-use restore::{EarlierCounts, Refill, Salvage};
+use restore::{EarlierCounts, InStores, Refill, Salvage};
 use segments::{create_folder, sync_folder};
 use server::{Backup, Checkpoint, state::State, unarchived, uncovered};
 use wire::ShardId;
@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::refill::each_report_once;
 pub use self::{
     disks::{Contents, StoppedDisk},
-    left_behind::{Places, read_left_behind},
+    left_behind::{Places, Unread, read_left_behind, unlisted_versions},
     refill::refill,
     stores::Stores,
     unlisted::Vouchers,
@@ -57,9 +57,15 @@ pub fn plan(
     refill: Option<Refill>,
     counts: &mut EarlierCounts,
 ) -> Result<Option<Refill>, Error> {
-    let (uploads, has_disks) = (unlisted::uploads(stores, base, vouchers)?, refill.is_some());
+    let (manifest, has_disks) = (base.manifest().expect("it was read"), refill.is_some());
+    let InStores { tails, uploads } = unlisted::in_stores(
+        stores,
+        (base.group.id, base.shard),
+        (&manifest, base.rank.time),
+        vouchers,
+        |it| manifest.is_own(it) && !manifest.has_expired(it),
+    )?;
     let (mut refill, mut planned) = (refill.unwrap_or_default(), base.clone());
-    let tails = stores.tails_of(base)?;
     let has_tails = refill.add_stored_tails(base, tails, (vouchers.roots, vouchers.since));
     if uploads.is_empty() && !has_disks && !has_tails {
         return Ok(None);

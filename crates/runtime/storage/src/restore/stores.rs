@@ -1,10 +1,11 @@
 //! Finds each of the old group's objects in whichever of a restore's stores has it sound.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use archive::{Error, Store};
 use directory::Object;
 use restore::Salvage;
+use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{COPY_PAUSES_MS, new_upload};
@@ -26,6 +27,17 @@ impl Stores<'_> {
             tails.extend(crate::tails::list(store, base.group.id, base.shard)?);
         }
         Ok(tails)
+    }
+
+    /// The shards of `group` that have a folder of objects or of tails in any of them.
+    pub fn shards_of(&self, group: u64) -> Result<BTreeSet<ShardId>, Error> {
+        let mut shards = BTreeSet::new();
+        for store in [self.own].iter().chain(&self.others) {
+            shards.extend(crate::backups::owed(store, group)?);
+            let folders = store.folders_in(&format!("group-{group:016x}/tails"))?;
+            shards.extend(folders.iter().flat_map(|it| it.parse()).map(ShardId));
+        }
+        Ok(shards)
     }
 
     /// Gives the group `to` each missing or damaged object that another store has sound.

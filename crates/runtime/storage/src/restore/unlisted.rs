@@ -10,14 +10,14 @@ use std::{
     ops::ControlFlow,
 };
 
-use archive::{Error, Store};
+use archive::Error;
 use bytes::Bytes;
 use directory::{
-    Description, Durable, Holders, Manifest, Object, PARTS, PieceId, Pieces, Roots, Segment,
+    Description, Durable, Holders, Lack, Manifest, Object, PARTS, PieceId, Pieces, Roots, Segment,
     SegmentId, ServerId,
 };
 use keys::{GroupTime, SeriesRank, StoreCertificate};
-use restore::{Outline, Place, Refill, Unlisted};
+use restore::{InStores, Outline, Place, Refill, Unlisted};
 use segments::{FIRST_KEY, Part, Source};
 use server::Backup;
 use wire::ShardId;
@@ -39,59 +39,63 @@ impl Vouchers<'_> {
         self.roots.have_certified(key.terms.group, key)
             && (key.id().rank() >= self.since
                 || flushes.last < manifest.inherited_flushes
-                || manifest.cuts.iter().any(|it| it.flush > flushes.first))
+                || (manifest.cuts.iter())
+                    .any(|it| it.flush > flushes.first || !manifest.is_own(object)))
     }
 }
 
-pub(super) fn uploads(
+/// Lists all that holds a shard's reports in the stores, apart from what `manifest` does. Both a restore and its search for
+/// [what it leaves behind](super::read_left_behind) ask here, so that neither can overlook a kind of holding.
+///
+/// An upload has to be read whole, so only those that `may_matter` are. `time` is that of the manifest's last entry.
+pub(super) fn in_stores(
     stores: &Stores,
-    base: &Backup,
+    (group, shard): (u64, ShardId),
+    (manifest, time): (&Manifest, GroupTime),
     vouchers: &Vouchers,
-) -> Result<Vec<Unlisted>, Error> {
-    let (manifest, mut found) = (base.manifest().expect("it was read"), BTreeMap::new());
+    may_matter: impl Fn(Object) -> bool,
+) -> Result<InStores, Error> {
+    let (mut tails, mut uploads) = (BTreeSet::new(), BTreeMap::new());
     for store in [stores.own].iter().chain(&stores.others) {
-        let names = store.names(&Object::folder(base.group.id, base.shard))?;
+        tails.extend(crate::tails::list(store, group, shard)?);
+        let names = store.names(&Object::folder(group, shard))?;
         for object in names.iter().filter_map(|it| Object::from_name(it)) {
             if manifest.checksum_of(object).is_none()
-                && manifest.is_own(object)
-                && !manifest.has_expired(object)
-                && !found.contains_key(&object)
+                && may_matter(object)
+                && !uploads.contains_key(&object)
             {
-                let is_believed = |key: &_| vouchers.are_believed(key, object, &manifest);
-                found.extend(read(store, base, object, is_believed)?.map(|it| (object, it)));
+                let vouched = vouchers::read_vouched(store, group, shard, object)?;
+                let believed = vouched.filter(|it| vouchers.are_believed(&it.0, object, manifest));
+                let upload = believed
+                    .and_then(|(_, lacks, bytes)| read((shard, time), object, lacks, bytes));
+                uploads.extend(upload.map(|it| (object, it)));
             }
         }
     }
-    Ok(found.into_values().collect())
+    Ok(InStores {
+        tails: tails.into_iter().collect(),
+        uploads: uploads.into_values().collect(),
+    })
 }
 
 fn read(
-    store: &Store,
-    base: &Backup,
+    (shard, time): (ShardId, GroupTime),
     object: Object,
-    is_believed: impl Fn(&StoreCertificate) -> bool,
-) -> Result<Option<Unlisted>, Error> {
-    let vouched = vouchers::read_vouched(store, base.group.id, base.shard, object)?;
-    let Some((_, lacks, bytes)) = vouched.filter(|it| is_believed(&it.0)) else {
-        return Ok(None);
-    };
+    lacks: Vec<Lack>,
+    bytes: Vec<u8>,
+) -> Option<Unlisted> {
     let checksum = crate::archive::checksums::of_bytes(&bytes);
-    let reports = with_those_in(
-        Box::new(Bytes::from(bytes)),
-        base.shard,
-        object.id,
-        Outline::beside(base),
-    );
-    Ok(reports.map(|reports| Unlisted {
+    let source = Box::new(Bytes::from(bytes));
+    Some(Unlisted {
         id: object.id.segment,
+        reports: with_those_in(source, shard, object.id, Outline::beside(time))?,
         place: Place::Upload {
             object,
             checksum,
             lacks,
         },
         disks: Vec::new(),
-        reports,
-    }))
+    })
 }
 
 /// `None` unless every page is sound.
@@ -142,7 +146,7 @@ fn segment(base: &Backup, disks: &[StoppedDisk], segment: SegmentId) -> Option<U
         }
     };
     let mut parts = [Description::default(); PARTS];
-    let (mut reports, mut lost) = (Outline::beside(base), Pieces::NONE);
+    let (mut reports, mut lost) = (Outline::beside(base.rank.time), Pieces::NONE);
     for part in Pieces::PARTS.iter() {
         let mut read = || {
             parts[part.index()] = Part::description_in(&source_of(part, &parts)?)?;

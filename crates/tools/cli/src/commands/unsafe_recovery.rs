@@ -306,7 +306,7 @@ fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {
         [] => println!("all the history that the remaining servers knew of can be read"),
         lost => println!(
             "this history is gone, and queries that need it are refused:\n{}\n\
-             whatever of it the lost servers had archived is salvaged from the store, as is each segment that tails have whole, and then leaves `wrenfield status`; \
+             whatever of it the lost servers had archived is salvaged from the store, as is what tails have of it, and then leaves `wrenfield status`; \
              but a split shard's last reports, if none of its remaining replicas had them, only stay in its objects there",
             lost.join("\n")
         ),

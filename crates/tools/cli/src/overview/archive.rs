@@ -169,8 +169,16 @@ impl Overview {
     }
 
     pub(super) fn first_obstacle(&self) -> Option<String> {
-        let (log, why) = self.archive.as_ref()?.obstacles.first()?;
+        let obstacles = self.archive.as_ref()?.obstacles.iter();
+        let (log, why) = obstacles.min_by_key(|it| !api::ArchiveProgress::is_a_fault(&it.1))?;
         Some(format!("The archive of {log} is held up: {why}"))
+    }
+
+    /// That is no fault, so nothing else tells of it.
+    pub(super) fn about_the_original(&self) -> Option<String> {
+        let mut obstacles = self.archive.as_ref()?.obstacles.iter();
+        let (log, why) = obstacles.find(|it| !api::ArchiveProgress::is_a_fault(&it.1))?;
+        Some(format!("The purge of {log} is held up: {why}."))
     }
 
     pub(super) fn about_archiving(&self) -> Option<String> {

@@ -56,6 +56,7 @@ impl Overview {
             .into_iter()
             .map(about)
             .chain(more)
+            .chain(self.about_the_original())
             .chain(elsewhere)
             .chain(about_the_pace(paces))
             .collect()
@@ -76,7 +77,7 @@ fn about_the_pace(paces: impl Iterator<Item = (directory::LogId, PurgePace)>) ->
     let (id, pace) = near.iter().max_by_key(|(_, it)| it.duration())?;
     let source = match pace.bytes_per_s {
         0 => {
-            "None of its purges has been timed, so that is a guess until you next use `erase --now`."
+            "None of its purges has been timed, so that is a guess until you next use `purge` or `erase --now`."
         }
         _ => "Shorten the retention, or use a bucket that copies ranges faster.",
     };
@@ -130,7 +131,7 @@ fn about(shard: &Log) -> String {
     let awaited = Vec::from_iter(awaited.into_iter().flatten());
     let progress = match awaited[..] {
         _ if !oldest.is_due => format!(
-            "The purge begins in {}, or on `wrenfield erase {} --now`.",
+            "The purge begins in {}, or on `wrenfield purge {}`.",
             text::span(erasures.pace.wait().saturating_sub(age)),
             text::vehicle(oldest.session, &oldest.name)
         ),

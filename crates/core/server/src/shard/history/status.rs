@@ -25,10 +25,9 @@ impl History {
             .segments_with_losses()
             .map(|it| (it.id, it.lost));
         let of_sessions = view.manifest().lost_reports_in(0..u64::MAX);
-        let of_sessions = of_sessions.take(MAX_DAMAGED_SHOWN).map(|it| {
-            view.state
-                .gap_of(self.shard, it.lack.session, it.flushes.clone())
-        });
+        let of_sessions = of_sessions
+            .take(MAX_DAMAGED_SHOWN)
+            .map(|it| view.state.gap_of(self.shard, &it.lack, it.flushes.clone()));
         let unreadable = leader.into_iter().flat_map(|leader| {
             let on_disks = leader.coordinator.unreadable(view.layout());
             let in_archive = leader.archiver.bad_objects.damaged_parts(view.manifest());

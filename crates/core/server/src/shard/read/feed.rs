@@ -58,16 +58,17 @@ impl Window {
         let flushes = timeline.flush_at(self.start.from)..timeline.flush_after(last);
         let after = self.start.partly_read.map(|it| it.last);
         let lost = state.manifest.lost_reports_in(flushes.clone());
-        let ends = lost.map(|it| (it.lack.session, u64::MAX));
+        let ends = lost.map(|it| ((it.lack.session, u64::MAX), it.lack));
         let passed =
-            ends.filter(|it| after < Some(*it) && stopped_after.is_none_or(|end| *it <= end));
-        let Some(end) = passed.min() else {
+            ends.filter(|(it, _)| after < Some(*it) && stopped_after.is_none_or(|end| *it <= end));
+        let Some((end, lack)) = passed.min_by_key(|(end, lack)| (*end, !lack.is_of_an_end()))
+        else {
             return Ok(self.page(reports, stopped_after));
         };
         reports.retain(|it| it.session <= end.0);
         match reports.iter().last().map(|it| (it.session, it.seq)) {
             None => Err(Refusal::Lost {
-                gap: state.gap_of(self.start.shard, end.0, flushes),
+                gap: state.gap_of(self.start.shard, &lack, flushes),
                 resume: Some(Box::new(self.page(reports, Some(end)).next)),
             }),
             last => Ok(self.page(reports, last)),

@@ -295,7 +295,7 @@ impl Search {
             if is_in_vain {
                 let expiry = (it.saved_from < timeline.starts).then_some(Missing::Expired);
                 let mut lost = state.manifest.lost_reports_in(0..u64::MAX);
-                let is_lost = lost.any(|it| it.lack.session == id && seq < it.lack.below);
+                let is_lost = lost.any(|it| it.lack.may_include(id, seq));
                 settle(
                     vehicle,
                     Err(erasure

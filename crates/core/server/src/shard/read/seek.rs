@@ -99,7 +99,7 @@ fn next_loss(id: SessionId, first: u64, state: &State) -> u64 {
         .filter(|it| it.lost.iter().any(|part| part == Piece::of(id)))
         .map(|it| it.id.flushes());
     let alone = (state.manifest.lost_reports_in(first..u64::MAX))
-        .filter(|it| it.lack.session == id)
+        .filter(|it| it.lack.is_about(id))
         .map(|it| it.flushes.clone());
     let later = parts.chain(alone).filter(|it| it.end > first);
     later.map(|it| it.start.max(first)).fold(u64::MAX, Ord::min)

@@ -477,10 +477,8 @@ impl Reads {
                 Ok(page) => self.answer_feed(read, page, state, index, rpc),
                 Err(refusal) => self.answer(read, Err(refusal), rpc),
             },
-            (_, Found::LostAlone { session, flushes })
-                if flushes.end <= state.manifest.flushes() =>
-            {
-                let gap = state.gap_of(self.shard, session, flushes);
+            (_, Found::LostAlone { lack, flushes }) if flushes.end <= state.manifest.flushes() => {
+                let gap = state.gap_of(self.shard, &lack, flushes);
                 self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc)
             }
             (OnDisk::Seek(seek, _), Found::Reports(reports)) if !reports.is_empty() => {

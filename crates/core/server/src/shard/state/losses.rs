@@ -47,8 +47,7 @@ impl State {
             (it.lost.iter()).map(move |part| self.gap(shard, part, it.id.flushes()))
         });
         let sessions = self.manifest.lost_reports_in(0..u64::MAX);
-        let sessions =
-            sessions.map(move |it| self.gap_of(shard, it.lack.session, it.flushes.clone()));
+        let sessions = sessions.map(move |it| self.gap_of(shard, &it.lack, it.flushes.clone()));
         parts.filter(|gap| gap.from != gap.until).chain(sessions)
     }
 

@@ -342,14 +342,14 @@ impl State {
         }
     }
 
-    /// Likewise for one session's.
-    pub fn gap_of(&self, shard: ShardId, session: SessionId, flushes: Range<u64>) -> Gap {
+    /// Likewise for what they `lack`.
+    pub fn gap_of(&self, shard: ShardId, lack: &directory::Lack, flushes: Range<u64>) -> Gap {
         let flushes = flushes.start.max(self.manifest.first_kept())..flushes.end;
-        Gap {
-            first_session: session,
-            last_session: session,
-            ..self.gap(shard, Piece::of(session), flushes)
+        let mut gap = self.gap(shard, Piece::of(lack.session), flushes);
+        if !lack.is_of_an_end() {
+            (gap.first_session, gap.last_session) = (lack.session, lack.session);
         }
+        gap
     }
 
     /// How far the shard has got, by this state and the entries that a replica has yet to apply to it.

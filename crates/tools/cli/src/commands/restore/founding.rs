@@ -236,7 +236,7 @@ pub(super) fn run(
         Some(Ok(written)) => {
             let unread = written
                 .describe_the_unread()
-                .filter(|_| !survey.forked().is_empty());
+                .filter(|_| written.unread.is_news || !survey.forked().is_empty());
             (written.describe_file(folder).into_iter().chain(unread))
                 .for_each(|it| println!("{it}"));
         }
@@ -246,7 +246,8 @@ pub(super) fn run(
         None => {}
     }
     let is_lacking = !lacking.is_empty()
-        || matches!(left_behind, Some(Err(_)))
+        || left_behind.is_some_and(|it| it.is_err() || it.is_ok_and(|it| it.unread.is_news))
+        || !short_of_their_counts(&shards).is_empty()
         || !survey.damaged_files.is_empty()
         || !survey.forked().is_empty()
         || shards.values().any(|it| !it.has_backup);
@@ -353,6 +354,14 @@ fn describe_loss(
         table(shards)
     );
     loss += &describe_damage(damaged_files);
+    if let short @ [_, ..] = &short_of_their_counts(shards)[..] {
+        loss += &format!(
+            "\nShards {} would lack reports that they are known to have saved, from their dates under REPORTS UNTIL on. \
+             A store gets each report within about five minutes. So if one of those dates is further behind its VEHICLES AS \
+             OF, then its tails were held up or are missing. Put back any that the store has lost, or give disks, if you can.",
+            text::list(short)
+        );
+    }
     if !lost_stores.is_empty() {
         loss += &format!(
             "\nIt would also lack the OLDER reports that only {} had.",
@@ -412,6 +421,12 @@ fn describe_loss(
         );
     }
     loss
+}
+
+/// Those that count later reports than any source has. Nothing tells a last tail that is missing from one that was never sent.
+fn short_of_their_counts(shards: &BTreeMap<ShardId, RestoredShard>) -> Vec<ShardId> {
+    let short = shards.iter().filter(|it| it.1.lacks_its_last);
+    short.map(|it| *it.0).collect()
 }
 
 fn table(shards: &BTreeMap<ShardId, RestoredShard>) -> String {

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use archive::{Error, Store};
 use authority::{AtomicFile, Paths};
-use directory::Archive;
+use directory::{Archive, Roots};
 use restore::{
     DatedErasure, Line,
     left_behind::{Sieve, Version},
@@ -18,11 +18,14 @@ use server::Backup;
 use storage::{
     backups,
     ownership::End,
-    restore::{PING_TIMEOUT, Places, StoppedDisk, Stores, read_left_behind},
+    restore::{
+        PING_TIMEOUT, Places, StoppedDisk, Stores, Unread, Vouchers, read_left_behind,
+        unlisted_versions,
+    },
 };
 use wire::{SessionId, ShardId};
 
-use super::{for_each, stores::Source, survey::Survey};
+use super::{DISK_TASKS_AT_ONCE, for_each, in_parallel, stores::Source, survey::Survey};
 use crate::text;
 
 const FOLDER: &str = "left-behind";
@@ -40,7 +43,7 @@ pub(super) struct Written {
     file: Option<PathBuf>,
     /// Each vehicle's count of rows.
     pub vehicles: BTreeMap<String, u64>,
-    unread: BTreeSet<ShardId>,
+    pub unread: Unread,
 }
 
 /// It replaces no earlier file, whose disks may be gone by now.
@@ -95,8 +98,16 @@ pub(super) fn write_for_a_restore(
     from: &[Source],
     lines: &[(ShardId, Line)],
 ) -> anyhow::Result<Written> {
-    for &(group, source) in &survey.later {
-        survey.versions.extend(versions_in(source, group)?);
+    let vouchers = Vouchers {
+        roots: &survey.tags.roots,
+        since: survey.tags.believed_since(),
+    };
+    let (sources, versions) = (Vec::from_iter(from), &mut survey.versions);
+    add_the_unlisted(versions, &sources, survey.record.id, &vouchers)?;
+    for group in BTreeSet::from_iter(survey.later.iter().map(|it| it.0)) {
+        let sources = survey.later.iter().filter(|it| it.0 == group);
+        let sources = Vec::from_iter(sources.map(|it| it.1));
+        add_all_in(versions, &sources, group, &survey.tags.roots)?;
     }
     let mut counts = BTreeMap::new();
     // A child comes after its parent.
@@ -137,11 +148,11 @@ impl Written {
     }
 
     pub fn describe_the_unread(&self) -> Option<String> {
-        (!self.unread.is_empty()).then(|| {
+        (!self.unread.shards.is_empty()).then(|| {
             format!(
                 "Shards {} had more history that the new group lacks, which cannot be read from here. To write that out \
                  too, give `inspect --left-behind` three or more of their disks at once, and as --from any store that the new group does not use.",
-                text::list(&self.unread)
+                text::list(&self.unread.shards)
             )
         })
     }
@@ -159,9 +170,45 @@ pub(super) fn backups_in(source: &Source, group: u64) -> anyhow::Result<Vec<Back
     Ok(found.into_values().collect())
 }
 
-pub(super) fn versions_in(source: &Source, group: u64) -> anyhow::Result<Vec<Version>> {
-    let backups = backups_in(source, group)?;
-    Ok(backups.iter().map(Version::of_backup).collect())
+/// Adds all that the `sources` have of `group` to the `versions` that are known from its disks.
+pub(super) fn add_all_in(
+    versions: &mut Vec<Version>,
+    sources: &[&Source],
+    group: u64,
+    roots: &Roots,
+) -> anyhow::Result<()> {
+    let mut since = Default::default();
+    for source in sources {
+        for backup in backups_in(source, group)? {
+            let key = backup.tagged_under(group, roots);
+            since = key.map_or(since, |it| it.terms.cure.max(since));
+            versions.push(Version::of_backup(&backup));
+        }
+    }
+    add_the_unlisted(versions, sources, group, &Vouchers { roots, since })
+}
+
+/// Likewise, if `versions` has the backups already.
+fn add_the_unlisted(
+    versions: &mut Vec<Version>,
+    sources: &[&Source],
+    group: u64,
+    vouchers: &Vouchers<'_>,
+) -> anyhow::Result<()> {
+    let Some((own, others)) = sources.split_first() else {
+        return Ok(());
+    };
+    let stores = Stores {
+        own: &own.store,
+        others: others.iter().map(|it| &it.store).collect(),
+    };
+    let shards = stores.shards_of(group)?.into_iter().map(|it| (it, ()));
+    let found = in_parallel(DISK_TASKS_AT_ONCE, shards.collect(), |shard, ()| {
+        let found = unlisted_versions(&stores, vouchers, (group, shard), versions);
+        found.with_context(|| format!("shard {shard}"))
+    })?;
+    versions.extend(found.into_values().flatten());
+    Ok(())
 }
 
 /// The restored group's stores, and then the rest of those `given`, with every erasure that it or a `rival` has put there.
@@ -206,11 +253,9 @@ pub(super) fn stores_and_erasures(
     let mut erasures = Vec::new();
     for source in &stores {
         for group in rival.into_iter().chain([founding.group]) {
-            erasures.extend(
-                versions_in(source, group)?
-                    .iter()
-                    .flat_map(Version::erasures),
-            );
+            for backup in backups_in(source, group)? {
+                erasures.extend(Version::of_backup(&backup).erasures());
+            }
         }
     }
     stores.extend(others);

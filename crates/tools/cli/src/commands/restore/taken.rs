@@ -180,12 +180,13 @@ pub fn left_behind_on(
             }
         }
     }
-    let (mut versions, mut given) = (survey::versions_in(&replicas), Vec::new());
-    for url in urls {
-        let source = Source::open(url.to_string(), None)?;
-        versions.extend(left_behind::versions_in(&source, record.id)?);
-        given.push(source);
-    }
+    let given = urls.iter().map(|it| Source::open(it.to_string(), None));
+    let given = given.collect::<Result<Vec<_>, _>>()?;
+    let (mut versions, roots) = (
+        survey::versions_in(&replicas),
+        paths.read_founding_file()?.roots(),
+    );
+    left_behind::add_all_in(&mut versions, &Vec::from_iter(&given), record.id, &roots)?;
     let write = || {
         let earlier = taken.erasures.clone().context(
             "an earlier release made this restore, and did not record which it kept. To read them, give the old disks to \
@@ -211,6 +212,10 @@ pub fn left_behind_on(
     let notes = match write() {
         Ok(written) => {
             name_the_rest(&written, &mut more);
+            if written.unread.is_news && more.is_empty() {
+                let unread = written.unread.shards.iter();
+                lines.extend(unread.map(|it| format!("shard {it}: reports that cannot be read")));
+            }
             let notes = [
                 written.describe_file(paths.dir()),
                 written.describe_the_unread(),
