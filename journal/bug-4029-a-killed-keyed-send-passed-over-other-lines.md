@@ -9,7 +9,7 @@ Status: fixed. Found by a tester of vehicles.
 **Fix.** No line is taken until a hash that covers it is on disk. One note covers all that has been read, which is up to 20,000 lines ahead, so a file needs few.
 To file the run on SIGTERM would have left SIGKILL and power cuts. To check against the outbox fails once its reports are delivered.
 
-**Cost.** Each line that comes by itself costs one small file's write and syncs, as the first 32 did already.
+**Cost.** Each line that comes by itself costs one more sync, of a note that is [written in place](bug-4268-send-stopped-at-once-on-a-full-disk.md).
 A run of 0.4.0 that was killed has no such hash. Its repeat goes by count, with a warning, since to refuse would stop the guide's loop at an upgrade.
 
 **Tests.** `saved/keyed_send_of_an_input_that_changes.py killed`, and `a_killed_runs_input_is_checked_to_the_last_line_that_it_took`.

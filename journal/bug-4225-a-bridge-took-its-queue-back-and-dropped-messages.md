@@ -1,6 +1,6 @@
 # Bug 4225: a bridge that took its queue back from a standby dropped equal messages
 
-Status: fixed, but for the last second of a bridge that was killed. Found by a tester of clients and connectors.
+Status: fixed in part. It is open for the last second of a bridge that was killed. Found by a tester of clients and connectors.
 
 **How it showed.** Mosquitto's ids went round under a second bridge, which then died with 30 messages in flight. The first had equal messages under those ids, and acknowledged them unsaved.
 
@@ -14,4 +14,4 @@ MQTT 3.1.1 lets a client leave no mark in its session by which to notice another
 
 **Cost.** One more exchange with the broker each second. A broker that crashes and goes back now has confirmed messages saved again and listed, where some were passed over.
 
-**Tests.** `gateways/bridge_takes_its_queue_back_from_a_standby.py`, and `no_message_repeats_one_whose_acknowledgement_the_broker_has_read`.
+**Tests.** `gateways/bridge_takes_its_queue_back_from_a_standby.py`, and `no_message_repeats_one_whose_acknowledgement_the_broker_has_read`. The test `known_issue_4225_...` is expected to fail.

@@ -17,7 +17,7 @@ use std::{
 };
 
 use api::{
-    commands::{Base64, CommandId, Handled, MAX_VEHICLES_IN_A_CALL, Refused, State},
+    commands::{Base64, CommandId, Handled, MAX_VEHICLES_IN_A_CALL, Refused},
     gateway::Payload,
     relay::{Contents, Errand, Fetched, Receipt, Relayed},
 };
@@ -41,8 +41,6 @@ use crate::{commands::command::follow, group::Group, times};
 const LOOK_FOR_CHANGES_EVERY: Duration = Duration::from_millis(50);
 /// The feed says nothing of a vehicle that has been taken from this gateway, or of a new root.
 const CHECK_ALL_EVERY: Duration = Duration::from_secs(600);
-/// Nor does it when a command that the group's fast clocks held back can be fetched again.
-const ASK_FOR_THE_WITHHELD_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Relay {
@@ -77,8 +75,6 @@ struct Work {
     emptied: Vec<SessionId>,
     /// The mailboxes to ask.
     due: BTreeSet<SessionId>,
-    /// Those that the feed says have a command waiting, and when that expires.
-    waiting_until: HashMap<SessionId, u64>,
     /// What each topic was last given on this connection.
     shown: HashMap<SessionId, Option<CommandId>>,
     /// Only vehicles that the group knows, so the fleet bounds these.
@@ -91,7 +87,7 @@ impl Relay {
         let ((failures, failed), (teller, news)) =
             (mpsc::channel(), Deliveries::new(self.folder.clone()));
         let (mut group, filter) = (self.group.clone(), self.results.filter.clone());
-        let changed = Arc::new(Mutex::new(HashMap::new()));
+        let changed = Arc::new(Mutex::new(BTreeSet::new()));
         let to_note = Arc::clone(&changed);
         spawn(stop, &failures, move |stop| {
             // A flood at QoS 0 must not keep the listener waiting, since publishing needs it.
@@ -104,11 +100,7 @@ impl Relay {
         spawn(stop, &failures, move |stop| {
             follow(&mut group, stop, |page| {
                 let mut changed = to_note.lock().unwrap_or_else(PoisonError::into_inner);
-                changed.extend(page.iter().map(|it| (it.session, 0)));
-                let waiting = page
-                    .iter()
-                    .filter(|it| it.state.is_pending() && it.state != State::Held);
-                changed.extend(waiting.map(|it| (it.session, it.expires_ms.0)));
+                changed.extend(page.iter().map(|it| it.session));
             })
         });
         spawn(stop, &failures, move |stop| self.run(news, &changed, stop));
@@ -118,11 +110,10 @@ impl Relay {
     fn run(
         mut self,
         news: Deliveries,
-        changed: &Mutex<HashMap<SessionId, u64>>,
+        changed: &Mutex<BTreeSet<SessionId>>,
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
-        let (client, in_hand, unsaved, emptied, due, waiting_until, shown, sessions) =
-            Default::default();
+        let (client, in_hand, unsaved, emptied, due, shown, sessions) = Default::default();
         let mut work = Work {
             news,
             client,
@@ -131,11 +122,10 @@ impl Relay {
             unsaved,
             emptied,
             due,
-            waiting_until,
             shown,
             sessions,
         };
-        let (mut checked_at, mut asked_at, mut is_busy) = (Instant::now(), Instant::now(), false);
+        let (mut checked_at, mut is_busy) = (Instant::now(), false);
         // Results may have queued up at the broker, and each look-up would ask every site.
         let named = |it| Some((self.published.name_of(it)?.parse().ok()?, it));
         (work.sessions).extend(self.published.sessions().filter_map(named));
@@ -158,17 +148,9 @@ impl Relay {
                 }
                 Some(News::CaughtUp) | None => {}
             }
-            let changed =
-                std::mem::take(&mut *changed.lock().unwrap_or_else(PoisonError::into_inner));
-            work.due.extend(changed.keys());
-            work.waiting_until.extend(changed);
-            if asked_at.elapsed() > ASK_FOR_THE_WITHHELD_EVERY {
-                let now = times::now().0;
-                work.waiting_until.retain(|_, expires| *expires > now);
-                let is_empty = |it: &&SessionId| !matches!(work.shown.get(it), Some(Some(_)));
-                work.due.extend(work.waiting_until.keys().filter(is_empty));
-                asked_at = Instant::now();
-            }
+            work.due.extend(std::mem::take(
+                &mut *changed.lock().unwrap_or_else(PoisonError::into_inner),
+            ));
             if checked_at.elapsed() > CHECK_ALL_EVERY {
                 let directory = self.group.insist(api::Client::directory)?;
                 self.root.follow(directory.handshake_key)?;
@@ -331,12 +313,6 @@ impl Relay {
             session, receipt, ..
         } in errands
         {
-            if matches!(
-                refused.get(&session),
-                Some(Refused::NotGiven | Refused::VehicleRevoked)
-            ) {
-                work.waiting_until.remove(&session);
-            }
             if receipt.is_some() && refused.contains_key(&session) {
                 work.due.insert(session);
                 continue;

@@ -498,6 +498,19 @@ mod tests {
         }
     }
 
+    /// The bridge was killed before the broker confirmed these ids, and they have come round under another.
+    #[test]
+    #[should_panic(expected = "new messages were taken for repeats")]
+    fn known_issue_4225_nor_one_from_the_last_second_of_a_bridge_that_was_killed() {
+        let mut seen = after(1..=9);
+        reconnect(&mut seen);
+        let verdicts = deliver(&mut seen, [8, 9], true);
+        assert!(
+            !verdicts.contains('R'),
+            "new messages were taken for repeats"
+        );
+    }
+
     /// Bug 4340.
     #[test]
     fn a_message_that_one_connection_brings_twice_is_not_acknowledged_twice() {

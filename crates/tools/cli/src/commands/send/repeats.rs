@@ -140,7 +140,13 @@ impl<I: Iterator<Item = anyhow::Result<Line>>> Screen<I> {
             if self.run.read.0 == first.read.0 && self.run.read != first.read {
                 break;
             }
-            let line = self.next_after(first.read.0).ok().flatten();
+            let line = self.next_after(first.read.0.max(first.lines_taken()));
+            let line = line.map_err(|why| {
+                differs(&format!(
+                    "line {} cannot be taken ({why}), so this input is not",
+                    self.run.read.0 + 1
+                ))
+            })?;
             let line = line.ok_or_else(|| differs("this input is shorter than"))?;
             if is_new(&line, seen) {
                 held.push_back(line);
@@ -300,6 +306,18 @@ mod tests {
             assert_eq!(van.send(Some("k"), Refuse, input, 9), taken);
         }
         assert_eq!(van.send(None, TakeAsNew, "x y…", 9), "x y…");
+    }
+
+    /// Bug 4267. Release 0.4.0 noted only a run's first lines.
+    #[test]
+    fn a_last_line_that_an_earlier_release_took_needs_no_ending() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut run = Run::new(Some("k".into()), Some("!".into()));
+        run.on_read(b"a");
+        let note = serde_json::to_vec(&(run, [0, 0])).unwrap();
+        std::fs::write(folder.path().join("run.json"), note).unwrap();
+        let mut van = Van::new(folder.path(), [3, 0]);
+        assert_eq!(van.send(Some("k"), Refuse, "a b c…", 9), "");
     }
 
     /// Bug 4029.

@@ -14,13 +14,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
-    files::{load, store},
+    files::{load, load_pair, store, store_pair},
     losses::{Gauges, Losses},
     places::Places,
 };
 
 const EARLIER: &str = "runs.json";
 const CURRENT: &str = "run.json";
+/// How far the current run has read, which is all that changes once its first lines are noted.
+const READ: &str = "run.read";
 /// Those that had a key, or failed. One more displaces the oldest, and a finished one before any other.
 const MAX_RUNS: usize = 1024;
 /// An input is known by so many of its first lines.
@@ -61,6 +63,12 @@ impl Run {
             self.head.push(xxh3_64(line));
         }
         self.read = (self.read.0 + 1, xxh3_64_with_seed(line, self.read.1));
+    }
+
+    /// Tells its note in [`READ`] from an earlier run's.
+    fn seed(&self, from: Counts) -> u64 {
+        let words = self.head.iter().chain(&from);
+        xxh3_64(&Vec::from_iter(words.flat_map(|it| it.to_le_bytes())))
     }
 
     pub fn go_on_from(&mut self, first: &Self) {
@@ -137,7 +145,9 @@ impl Runs {
         };
         let (filed, killed) = (runs.earlier.clone(), load(&folder.join(CURRENT))?);
         let was_killed = killed.is_some();
-        if let Some((run, from)) = killed {
+        if let Some((mut run, from)) = killed {
+            let later = load_pair(&folder.join(READ), Run::seed(&run, from));
+            run.read = run.read.max(later.unwrap_or_default());
             runs.file_away(run, from, gauges);
         }
         // Damage that takes an outbox's newest reports puts its count back too.
@@ -163,7 +173,10 @@ impl Runs {
                 self.write()?;
                 self.is_unfiled = false;
             }
-            store(&self.folder.join(CURRENT), &(&run, self.from))?;
+            store_pair(&self.folder.join(READ), run.read, run.seed(self.from))?;
+            if self.noted < HEAD_LINES as u64 {
+                store(&self.folder.join(CURRENT), &(&run, self.from))?;
+            }
             self.noted = run.read.0;
         }
         Ok(())

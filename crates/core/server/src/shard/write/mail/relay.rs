@@ -108,12 +108,7 @@ impl Leader {
         page.outcomes
             .retain(|it| self.is_given_to(it.session, key, view));
         for outcome in &mut page.outcomes {
-            // One that only the date holds back returns with no change if the clocks were fast, so the gateway must know of it.
-            let letters = self.mail.boxes.letters(outcome.session);
-            let withheld =
-                letters.filter(|(it, batch)| it.is_pending() && batch.heading.expires <= view.date);
-            let next = self.next_letter(outcome.session, view.date);
-            if let Some(next) = next.or_else(|| withheld.max_by_key(|it| it.1.heading.expires)) {
+            if let Some(next) = self.next_letter(outcome.session, view.date) {
                 outcome.commands = vec![Mailboxes::status(next)];
             }
             for status in &mut outcome.commands {
