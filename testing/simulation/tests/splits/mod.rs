@@ -181,6 +181,33 @@ fn a_split_copies_no_history_and_moves_none() {
     }
 }
 
+/// Bug 4012.
+#[test]
+fn a_shard_that_has_split_compacts_its_last_flushes_and_keeps_no_inputs() {
+    let mut world = reporting(7, shape(5, 1));
+    let parent = busiest(&world);
+    let inputs = |world: &World| {
+        let files = world
+            .servers()
+            .into_iter()
+            .flat_map(|id| world.files_on(id));
+        let folder = format!("shards/{parent}/");
+        files
+            .filter(|(path, _)| path.contains(&folder) && path.ends_with(".input"))
+            .count()
+    };
+    world.run_until(TIMEOUT, |world| {
+        (inputs(world) < 12).then(|| "few inputs are kept".into())
+    });
+
+    split_until(&mut world, parent, SplitStep::Done);
+
+    world.run_until(TIMEOUT, |world| {
+        (inputs(world) > 0).then(|| "inputs are still kept".into())
+    });
+    assert_heals(&mut world);
+}
+
 #[test]
 fn no_ack_waits_for_the_control_group_once_the_children_are_ready() {
     // Where the children land is up to the planner, and each needs three voters outside the control group.

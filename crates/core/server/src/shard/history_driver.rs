@@ -1,13 +1,13 @@
 //! Gives a shard's [`History`](super::History) its inputs, and carries out its outputs.
 
-use directory::ServerId;
+use directory::{ManifestChange, Phase, ServerId};
 use replication::Replica;
 
 use super::{
     Shard,
     history::{self, Output, View},
     serving::Serving,
-    state::{Memtable, State},
+    state::{Command, Memtable, State},
 };
 use crate::{
     Checkpoint, Job, Outbox, Scrub,
@@ -71,6 +71,16 @@ impl Shard {
         let mut output = Output::default();
         self.history
             .tick(&self.reads.silent, &view, &mut self.rng, &mut output);
+        // It will never have enough flushes for another compaction. This waits for its children, whose imports need the disks.
+        let manifest = &self.state.manifest;
+        if may_propose
+            && cx.layout().phase(self.id) == Some(Phase::Closed)
+            && self.state.stage.children().is_some()
+            && manifest.compact_before < manifest.flushes()
+        {
+            let change = ManifestChange::CompactBefore(manifest.flushes());
+            output.commands.push(Command::Manifest(change));
+        }
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
         if may_propose && self.serving(replica, cx).has_every_ending() {
             let applied = (&self.state, &self.memtable);
