@@ -89,6 +89,27 @@ fn a_split_over_narrow_links_sends_its_sessions_once() {
 }
 
 #[test]
+#[should_panic(expected = "the split stopped acks")]
+fn known_issue_4006_a_split_on_slow_disks_stops_acks_for_3_s_at_most() {
+    let mut world = whole(1, Shape::calm(5, 1, 1));
+    for nth in 0..15 {
+        let (vehicles, by_admin) = (idle_vehicles(&world, nth), true);
+        (world.answer_to(Request::Register { vehicles, by_admin })).unwrap();
+    }
+    for id in world.servers() {
+        world.inflict(Fault::SlowDisk(id, ms(200)));
+    }
+    let parent = world.shard_of(0);
+    world.split(parent);
+    assert!(world.run_until_step(parent, SplitStep::Closed, TIMEOUT));
+
+    world.push_reports(0, 1);
+    let took = world.run_until_acked(TIMEOUT);
+
+    assert!(took <= seconds(3), "the split stopped acks for {took:?}");
+}
+
+#[test]
 fn an_import_goes_on_from_where_the_last_leader_left_it() {
     let (mut world, parent) = splitting(1, 1_000_000);
     let began = world.now();

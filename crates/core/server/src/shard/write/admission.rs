@@ -155,3 +155,27 @@ impl AdmissionControl {
         now.saturating_sub(self.progress.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use directory::Directory;
+
+    use super::*;
+
+    /// Amid a backlog, such a server was measured to use 608 MiB with a disk that kept up.
+    #[test]
+    #[should_panic(expected = "more than is left")]
+    fn known_issue_4007_unwritten_flushes_fit_in_what_is_left_of_1_gib() {
+        let bytes_a_flush = Directory::USUAL_FLUSH_BYTES;
+        let unwritten = |flushes| Unwritten {
+            of_shard: flushes,
+            of_server: flushes,
+            are_queued: true,
+            bytes: flushes * bytes_a_flush,
+            bytes_a_flush,
+        };
+        let most = (0..1000).map(unwritten).find(|it| it.is_too_many());
+        let mib = most.unwrap().bytes >> 20;
+        assert!(mib <= 1024 - 608, "{mib} MiB is more than is left");
+    }
+}
