@@ -11,4 +11,4 @@ Tails and segments end at different positions, so overlapping ones would have ch
 
 **What it costs.** A restore lists each shard's tails and objects once more, and reads the unlisted uploads again. A tail whose reports the group has is never opened.
 
-**Tests.** `archive/left_behind_passes_over_tails.py`. The simulation's `left_behind.rs` draws 24 losses: an earlier backup, missing and garbled tails, missing objects, and none to five disks of either of two moments. Every acknowledged report must be kept, written out or in no sound source, and nothing erased or kept may be written.
+**Tests.** `archive/left_behind_passes_over_tails.py`. The simulation's `left_behind.rs` draws 24 losses: an earlier backup, missing and garbled tails, missing objects, and none to five disks of either of two moments. Every acknowledged report must be kept, written out or in no sound source, and nothing erased may be written. Nor may a kept one be, unless its tail is from after a blackout that no backup saw.

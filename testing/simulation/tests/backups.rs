@@ -289,8 +289,14 @@ fn a_quiet_shards_base_is_written_again_soon_after_it_is_lost() {
 /// Bug 4088.
 #[test]
 fn an_expiry_that_ends_within_a_segment_is_backed_up_long_before_the_next_routine_backup() {
-    let mut world = archiving_to(1, Archive::new("lake".into(), 86_400));
-    for quiet_s in [60, 10] {
+    let shape = Shape {
+        flush_bytes: 2 << 10,
+        periods_ms: &[1000],
+        ..Shape::calm(3, 2, 3)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(seconds(10));
+    for quiet_s in [300, 10] {
         world.is_reporting = true;
         world.run_for(seconds(30));
         world.is_reporting = false;
@@ -302,11 +308,14 @@ fn an_expiry_that_ends_within_a_segment_is_backed_up_long_before_the_next_routin
         world.set_archive(Archive::new("lake".into(), after_s));
         world.run_for(seconds(30));
     }
-    // The first reports are 190 to 220 s old, and the others up to 130.
-    world.retain(seconds(240));
-    world.run_for(seconds(80));
+    // The first reports are 400 to 430 s old, and the others up to 120. So none expires before the setting is backed up.
+    world.retain(seconds(460));
+    world.run_for(seconds(150));
     let kept = world.readable(0);
     assert!(kept[0] > 0);
+    let manifest = world.backups()[&world.shard_of(0)].manifest().unwrap();
+    let first = manifest.segments().first().unwrap().id;
+    assert_eq!(first.first, 0, "a whole segment has expired before {first}");
 
     let new = world.restore_from(world.backups());
     world.start_new_group(new);

@@ -74,7 +74,8 @@ fn lose_and_restore(seed: u64) -> (usize, usize) {
     // The store may lose the later backups, and the disks may be of either moment.
     let (mut backups, mut disks) = (world.backups(), world.snapshots());
     let mut on_all_disks = Vec::from_iter((0..VEHICLES).map(|it| world.acked(it)));
-    if rng.random() {
+    let has_blackout = rng.random();
+    if has_blackout {
         for server in world.servers() {
             world.inflict(Fault::Restart(server, OnDisk::Kept));
         }
@@ -84,7 +85,8 @@ fn lose_and_restore(seed: u64) -> (usize, usize) {
     world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(15)));
     report_for(&mut world, rng.random_range(4..8));
     let acked = Vec::from_iter((0..VEHICLES).map(|it| world.acked(it)));
-    if rng.random() {
+    let is_last_backup = rng.random();
+    if is_last_backup {
         backups = world.backups();
     }
     if rng.random() {
@@ -107,6 +109,10 @@ fn lose_and_restore(seed: u64) -> (usize, usize) {
         let (session, kept) = (world.session_of(vehicle), world.readable(vehicle));
         let first = if vehicle == ERASED { erased } else { 0 };
         assert!(kept.iter().all(|it| *it >= first), "seed {seed}");
+        // An upload from after a blackout that its backup never saw may be taken. Nothing then shows that a tail agrees with it.
+        if has_blackout && !is_last_backup {
+            unexplained.retain(|it| it.0 != session || !kept.contains(&it.1));
+        }
         for seq in (first..acked[vehicle]).filter(|it| !kept.contains(it)) {
             if !unexplained.remove(&(session, seq)) {
                 let is_on_disks = disks.len() == 5 && after_s > 15 && seq < on_all_disks[vehicle];
