@@ -235,6 +235,33 @@ mod tests {
         assert_eq!(files.len() as u64, known, "files are stranded: {files:?}");
     }
 
+    /// Bug 4092. The engine's own steps are taken one by one, with a discard where a slow sync would let one in.
+    #[test]
+    fn a_replica_that_is_discarded_during_a_wipe_stays_discarded() {
+        let folder = tempfile::tempdir().unwrap();
+        let (log, replica) = (start(folder.path()), group_of(LogId::Control));
+        let mut batch = raft_engine::LogBatch::default();
+        add_contents(&mut batch, LogId::Control, &[], Some(HardState::default())).unwrap();
+        log.write(&mut batch).unwrap();
+        (0..2).for_each(|_| fill_a_file(&log));
+        let files = || (log.engine).file_span(raft_engine::internals::LogQueue::Append);
+        let (last, manager) = (files().1 - 1, log.engine.purge_manager());
+
+        log.keeping_later_files(|| {
+            manager.must_rewrite_append_queue(Some(last), Some(2));
+            add_change(&mut batch, LogId::Control, &LogChange::Discard)?;
+            batch.delete(replica, vec![0; FILE_BYTES]);
+            log.write(&mut batch)?;
+            manager.must_purge_all_stale();
+            Ok(())
+        })
+        .unwrap();
+
+        assert!(files().0 > last);
+        drop(log);
+        assert_eq!(start(folder.path()).engine.get(replica, HARD_STATE), None);
+    }
+
     /// Bug 2261. The engine ignores any file that a hole parts from its newest.
     #[test]
     fn a_stop_on_a_slow_disk_leaves_no_spare_file_behind() {

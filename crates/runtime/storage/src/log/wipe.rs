@@ -55,7 +55,7 @@ impl Log {
             }
             self.pad((file_bytes / PADDING_STEPS).max(MIN_PADDING_BYTES))?;
         }
-        self.rewrite_through(last)?;
+        self.keeping_later_files(|| self.rewrite_through(last))?;
         self.delete_the_unused()?;
         self.files.shun_spares(false);
         Ok(true)
@@ -64,6 +64,21 @@ impl Log {
     fn pad(&self, bytes: u64) -> Result<(), Failure> {
         let mut batch = LogBatch::default();
         batch.delete(PADDING_GROUP, vec![0; bytes as usize]);
+        batch.add_command(PADDING_GROUP, Command::Clean);
+        self.write(&mut batch).map(drop)
+    }
+
+    /// The engine saves the marks of discarded replicas, and then deletes every file that has nothing live. That may include
+    /// a later one with a later mark, and a crash would then bring that replica back. So this keeps a key alive meanwhile.
+    pub(super) fn keeping_later_files(
+        &self,
+        rewrite: impl FnOnce() -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let mut batch = LogBatch::default();
+        let put = batch.put(PADDING_GROUP, b"pin".into(), Vec::new());
+        put.map_err(|error| Failure::Log(error.to_string()))?;
+        self.write(&mut batch)?;
+        rewrite()?;
         batch.add_command(PADDING_GROUP, Command::Clean);
         self.write(&mut batch).map(drop)
     }
