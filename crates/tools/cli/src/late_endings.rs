@@ -1,7 +1,11 @@
 //! Puts in force the listed endings that no shard takes: those from before an earlier unsafe recovery, whose numbers have
 //! been given out again, and those of a shard that is given up. See journal/bug-3146-a-late-list-is-not-applied.md.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+};
 
 use anyhow::{Context, bail, ensure};
 use api::{Client, Ending, Erased, KeyRecord, Refusal, ReportsQuery, WallTime};
@@ -15,22 +19,61 @@ use crate::{
     unconfirmed::{REPEAT, Unconfirmed},
 };
 
+/// Fewer vehicles take a second or two.
+const WORTH_MENTIONING: usize = 1000;
+
 /// For a group that had had `recovery` unsafe recoveries. It fails, and names them, if it cannot tell what some should end.
 pub fn repeat(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Result<()> {
     let layout = group.ask(Client::directory)?.layout;
-    let (mut changes, mut steps) = (Unconfirmed::default(), BTreeSet::new());
-    // The latest key first, or to revoke the one that it replaced would keep it out.
-    let mut in_order = Vec::from_iter(endings);
-    in_order.sort_by_key(|it| Reverse(it.key.key_serial));
-    for listed in in_order {
-        let (key, session) = (&listed.key, listed.key.session);
-        let Some(shard) = layout.shard_of(session) else {
-            continue;
-        };
-        let is_given_up = layout.has_given_up(LogId::Shard(shard));
-        if listed.recovery >= recovery && !is_given_up {
-            continue;
+    let mut by_session = BTreeMap::<_, Vec<_>>::new();
+    for listed in endings {
+        let shard = layout.shard_of(listed.key.session);
+        let is_given_up = shard.map(|it| layout.has_given_up(LogId::Shard(it)));
+        if let Some(is_given_up) = is_given_up.filter(|it| *it || listed.recovery < recovery) {
+            let its = by_session.entry(listed.key.session).or_default();
+            its.push((listed, is_given_up));
         }
+    }
+    if by_session.len() >= WORTH_MENTIONING {
+        let vehicles = text::count(by_session.len(), "vehicle");
+        eprintln!("checking that the listed endings of {vehicles} are still in force");
+    }
+    let (vehicles, steps) = (
+        Vec::from_iter(by_session.into_values()),
+        Mutex::new(BTreeSet::new()),
+    );
+    let some = (
+        "some of the listed endings",
+        "Once that is mended, run `wrenfield unsafe-recover --repeat-endings`",
+    );
+    let changes = Unconfirmed::of_each(group, &vehicles, some, |group, its, changes| {
+        let more = repeat_those_of_a_vehicle(group, its.clone(), endings, changes)?;
+        steps.lock().expect("no holder panics").extend(more);
+        Ok(())
+    })?;
+    let steps = steps.into_inner().expect("no holder panics");
+    changes.confirm(group, "each ending that was repeated", REPEAT)?;
+    ensure!(
+        steps.is_empty(),
+        "the recovery is done, but some endings in the list are NOT in force, and nothing shows what came after them. \
+         Repeat {}, which will also end what has come since",
+        text::list(&steps)
+    );
+    Ok(())
+}
+
+/// Each of `its` comes with whether its shard has been given up. Returns the commands that are left to the operator.
+fn repeat_those_of_a_vehicle(
+    group: &mut Group,
+    mut its: Vec<(&Ending, bool)>,
+    endings: &[Ending],
+    changes: &mut Unconfirmed,
+) -> anyhow::Result<BTreeSet<String>> {
+    let mut steps = BTreeSet::new();
+    // The latest key first, or to revoke the one that it replaced would keep it out.
+    its.sort_by_key(|it| Reverse(it.0.key.key_serial));
+    for (listed, is_given_up) in its {
+        let (key, session) = (&listed.key, listed.key.session);
         let now = group.ask(|server| server.ending_of(session))?;
         let name = (key.name.as_ref()).map_or_else(|| session.to_string(), |it| it.to_string());
         let is_served = !is_given_up && !now.key.revoked;
@@ -61,7 +104,7 @@ pub fn repeat(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Re
         let may_lack = asked_at(&now) < asked_at(listed)
             || (is_given_up || now.recovery != listed.recovery) && may_hide(&now, listed);
         if let Some(erased) = listed.erased.filter(|_| may_lack) {
-            match erase(group, &mut changes, (session, erased), is_given_up) {
+            match erase(group, changes, (session, erased), is_given_up) {
                 Ok(0) => {}
                 Ok(count) => println!("erased {count} of the reports of {name} again"),
                 Err(why) => {
@@ -71,14 +114,7 @@ pub fn repeat(group: &mut Group, endings: &[Ending], recovery: u8) -> anyhow::Re
             }
         }
     }
-    changes.confirm(group, "each ending that was repeated", REPEAT)?;
-    ensure!(
-        steps.is_empty(),
-        "the recovery is done, but some endings in the list are NOT in force, and nothing shows what came after them. \
-         Repeat {}, which will also end what has come since",
-        text::list(&steps)
-    );
-    Ok(())
+    Ok(steps)
 }
 
 /// Returns how many more reports it has erased.

@@ -134,3 +134,12 @@ fn a_survivor_that_will_need_the_votes_of_five_lost_servers_is_named_unless_anot
         assert_eq!(is_named, is_refused, "{plan:?}");
     }
 }
+
+/// The five outgoing voters are lost, and it has the only copy.
+#[test]
+#[should_panic(expected = "it must be named as lost too")]
+fn known_issue_4086_a_shard_goes_on_from_an_incoming_voter_that_alone_survives_a_move() {
+    let plan = plan_amid_a_move(|[lost, kept]| vec![standing(2, &[kept, lost])]);
+    let goes_on = plan.is_ok_and(|given_up| !given_up.contains(&SHARD));
+    assert!(goes_on, "it must be named as lost too");
+}
