@@ -13,6 +13,6 @@ A later erasure that goes beyond that date is now logged even if it has no more 
 **What was dropped.** To bound it only by its numbers spares a lost history's reports of the seller, and takes the buyer's where that history has fewer of the seller's.
 
 **Cost.** A new field behind version 5. A restore that repeats such an erasure reads the vehicle's part of each segment since that date.
-An erasure from before version 5 has no date and is still guessed at. Nothing stored tells it from an erasure of everything whose van reported while the operator was being asked, and the other guess would bring erased reports back.
+An erasure from before version 5 has no date and is still guessed at. That is [bug 4421](bug-4421-an-earlier-handovers-erasure-has-no-date.md).
 
 **Test.** `histories/left_behind_drops_the_next_drivers_reports.py`, plain and `listed`.

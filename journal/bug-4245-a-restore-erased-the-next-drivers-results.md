@@ -8,4 +8,4 @@ Every result from before the command went, though the source had it and the eras
 
 **Fix.** All three use the date that [the erasure now keeps](bug-4243-left-behind-dropped-the-next-drivers-reports.md).
 
-**Test.** `histories/restore_erases_the_next_drivers_results.py`, plain and `silent`.
+**Test.** `histories/restore_erases_the_next_drivers_results.py`, plain and `silent`, and `histories/recovery_erases_the_next_drivers_results.py late`.

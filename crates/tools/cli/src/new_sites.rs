@@ -169,7 +169,11 @@ pub fn confirm(
          folder that the restore was run with",
         claim.prefix.root()
     );
+    // With no store, only the list has what a forgotten site had ended.
+    let listed = (lost.as_ref()).map(|_| authority.paths().endings().of_group(seen.group));
+    let listed = listed.transpose()?.into_iter().flatten().map(|it| it.key);
     let mut keys = lost.map_or(Vec::new(), |it| it.keys);
+    keys.extend(listed.filter(|it| it.session.prefix() == claim.prefix));
     if let Some(ended) = crate::archiving::recall_ended_keys(group, &seen, &claim)? {
         keys.extend(ended);
         // The forgotten site was added from another copy of the authority's folder.
@@ -177,6 +181,7 @@ pub fn confirm(
             reserve(authority, group, claim.prefix, home)?;
         }
     }
+    keys.sort_by_key(|it| it.key_serial);
     let confirmed = publish(authority, group, claim)?;
     // Those keys are older than a block that was made while the site was lost, and must not end it.
     let latest = BTreeMap::from_iter(keys.iter().map(|it| (it.session, it.clone())));

@@ -1,7 +1,7 @@
 //! What an erasure does to a vehicle's mailbox.
 
 use directory::{Erasure, ErasureScope, LogId, Phase};
-use keys::WallTime;
+use keys::{GroupTime, WallTime};
 use types::mail::State;
 use wire::SessionId;
 
@@ -87,8 +87,13 @@ impl Leader {
         cx: &Context,
     ) -> bool {
         let session = erasure.session;
-        // All the mail of a log that lacks it came before it, whatever dates the recovery has given that.
-        let Some(until) = erasure.asked.until else {
+        // All the mail of a log that lacks it came before it, so one for everything needs no date. One that recorded none,
+        // and left some of this log's reports, goes by the last letter that it took.
+        let is_partial = erasure.asked.below < self.session(session, view).position.next
+            && erasure.asked.all_before == GroupTime(0)
+            && erasure.mail_before > Erasure::NO_MAIL_ANEW;
+        let Some(until) = (erasure.asked.until).or(is_partial.then_some(erasure.mail_before))
+        else {
             return self.erase_mail(session, MailBound::ALL, view, cx);
         };
         // The recovery has dated anew the letters that it held. But none that the erasure took was accepted after its date.
