@@ -8,7 +8,8 @@ Group time was no help by itself, since it follows the wall clocks through a bla
 
 A mark in a mailbox has a deadline, but no position at which it was set. So the leader works out a *sure date*: the least that the date can be now, if the clocks were right at any one moment of the
 last 30 days of running time. No deadline is further than that from the date on which it is logged. So if the sure date has passed a deadline, the group has run for at least as long as the deadline was away when it was set.
-That also holds a bar that slow clocks dated in the past. Marks take the type `SureDate`, so a bare date cannot lapse one. A pending command has a position, so its sure date counts only from there.
+That also holds a bar that slow clocks dated in the past. Marks take the type `SureDate`, so a bare date cannot lapse one. A pending command has a position, so it ends once the group has run for the life that it had left there.
+At first it too went by the least date since then, and a later spell of slow clocks kept it `queued` for as long as they had been slow by.
 
 | Option | Why not |
 |---|---|

@@ -28,7 +28,7 @@ pub fn check_is_not_replaced(
 ) -> anyhow::Result<()> {
     let mut has_a_witness = false;
     for (region, url) in seen.archive.iter().flat_map(Archive::stores) {
-        let probe = ArchiveProbe {
+        let probe = |next_root: Option<NextRoot>| ArchiveProbe {
             url: url.clone(),
             token: 0,
             step: ProbeStep::FindRestore {
@@ -36,7 +36,12 @@ pub fn check_is_not_replaced(
                 is_stolen: next_root.is_some_and(|it| it.replaces_a_stolen_one),
             },
         };
-        let probed = ask_any(group, &seen.layout, &region, &probe);
+        let ask = |next_root| ask_any(group, &seen.layout, &region, &probe(next_root));
+        let probed = match ask(next_root) {
+            // Survivors that cannot know who has been revoked leave no note, but can still read one.
+            Err(_) if next_root.is_some() => ask(None),
+            probed => probed,
+        };
         has_a_witness |= probed.is_ok();
         if let Some(note) = probed.unwrap_or_default().restored
             && [roots.current(), roots.successor()]

@@ -22,15 +22,24 @@ impl LeaderView<'_> {
         position < self.state.calendar.measured_back(self.measured_until, age)
     }
 
-    /// The date that has surely come, for a deadline that was set at `position` or later.
-    pub(super) fn sure_date_since(&self, position: GroupTime) -> SureDate {
-        let least = (self.state.calendar).least_date(position..self.measured_until);
-        SureDate(WallTime(least.0.saturating_add(DATE_SLACK_MS)).min(self.date))
+    /// Whether a deadline that was set at `position` has passed, and the group has run for as long as it was away then.
+    pub(super) fn has_outlived(&self, deadline: WallTime, position: GroupTime) -> bool {
+        let life = || deadline.since(self.state.calendar.date_of(position));
+        deadline <= self.date
+            && self.has_run_for(
+                life().saturating_sub(Duration::from_millis(DATE_SLACK_MS)),
+                position,
+            )
     }
 
-    /// The same, for any deadline of a command. One that was set before [`LONGEST_LIFE`] has passed by running time.
+    /// The date that has surely come, for any deadline of a command whose position is unknown. One that was set before
+    /// [`LONGEST_LIFE`] has passed by running time.
     pub(super) fn sure_date(&self) -> SureDate {
-        *(self.sure_date).get_or_init(|| self.sure_date_since(self.start_of_last(LONGEST_LIFE)))
+        *self.sure_date.get_or_init(|| {
+            let positions = self.start_of_last(LONGEST_LIFE)..self.measured_until;
+            let least = self.state.calendar.least_date(positions);
+            SureDate(WallTime(least.0.saturating_add(DATE_SLACK_MS)).min(self.date))
+        })
     }
 
     /// Whether the clocks have passed `deadline` since `position`, which is within [`LONGEST_LIFE`] of it.

@@ -204,11 +204,8 @@ impl Leader {
             .map(|it| it.0.batch);
         for (letter, batch) in boxes.letters(session).filter(|it| it.0.is_pending()) {
             let expires = batch.heading.expires;
-            if expires <= view.date
-                && (Some(letter.batch) < last_unexpired
-                    || !view
-                        .sure_date_since(letter.accepted_at())
-                        .is_before(expires))
+            if expires <= view.date && Some(letter.batch) < last_unexpired
+                || view.has_outlived(expires, letter.accepted_at())
             {
                 steps.push((letter.batch, Step::End(State::Expired)));
             } else if let Standing::Ended = standing(&batch.heading.sender, cx.directory()) {
