@@ -13,4 +13,4 @@ To have a backup say how far its tails go would tell a missing last tail from on
 
 **What it costs.** A busy shard always counts a few seconds more than its tails have, so most restores from a store alone now advise keeping the old disks and folder until that loss is accepted. While a segment is unreadable, a backup follows each round, which is every 8 s.
 
-**Tests.** The simulation's `left_behind.rs`, `archive/unreadable_segment_keeps_new_tails_from_a_restore.py` and `archive/restore_hides_a_missing_last_tail.py`. The finder's case of 260 tails takes six minutes, so it was only run by hand: the group had 2,602 reports, and the file the other 10 that sound tails had.
+**Tests.** The simulation's `left_behind.rs`, `archive/unreadable_segment_keeps_new_tails_from_a_restore.py` and `archive/restore_hides_a_missing_last_tail.py`. The finder's case of 260 tails takes six minutes, so it was run once, and is not kept: the group had 2,602 reports, and the file the other 10 that sound tails had.

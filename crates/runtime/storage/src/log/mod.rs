@@ -241,7 +241,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (log, replica) = (start(folder.path()), group_of(LogId::Control));
         let mut batch = raft_engine::LogBatch::default();
-        add_contents(&mut batch, LogId::Control, &[], Some(HardState::default())).unwrap();
+        // The other keeps the file that both are copied to.
+        for it in [LogId::Control, LogId::Shard(ShardId(0))] {
+            add_contents(&mut batch, it, &[], Some(HardState::default())).unwrap();
+        }
         log.write(&mut batch).unwrap();
         (0..2).for_each(|_| fill_a_file(&log));
         let files = || (log.engine).file_span(raft_engine::internals::LogQueue::Append);
