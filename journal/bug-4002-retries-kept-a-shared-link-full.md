@@ -27,6 +27,7 @@ The aim was 60 s, which a queue of 15 s misses. No vehicle can know of the queue
 |---|---|
 | Believing one slow answer up to 16 s | A queue of 15 s cleared in 62 and 73 s. But a pause then passed for a queue, and a vehicle in a storm held its reports for over 15 s of calm. Two slow answers must now come a second apart |
 | Acting from a round trip of 1 s | A few seconds quicker here, but two simulations of overloaded servers missed their bounds. We did not trace why |
+| Acting on a delay of 2 to 5 s while the group is refusing | An overload of a link between servers ended later: the p99 of the eleventh second after it averaged 259 ms over eight seeds, against 199. Such a delay is now left to the Busy |
 | The whole wait for a hello too | 67 and 78 s, but a link with a round trip of 40 s missed its test's 300 s |
 | A packet for each new report while acks come late | 15 s and 60 s did not clear within 180 s |
 | Leaving early copies on | With four addresses, a queue of 15 s took 161 s, and one of 40 s did not clear. Copies go by first tries' round trips, and no first try was being answered |

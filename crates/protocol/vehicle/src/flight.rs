@@ -373,6 +373,7 @@ impl Flight {
     pub fn answered<T>(
         &mut self,
         open: impl Fn(&Packet) -> Option<T>,
+        is_refusal: impl Fn(&T) -> bool,
         now: Duration,
         rng: &mut impl Rng,
     ) -> Option<(T, Answered)> {
@@ -390,6 +391,10 @@ impl Flight {
         };
         if !mem::replace(&mut self.packets[index].was_answered, true) {
             (self.round_trip).on_answer(now.saturating_sub(answered.packet.sent_at), now);
+            if is_refusal(&ack) || !self.retry_at.is_zero() && now < self.retry_at + FORGOTTEN_AFTER
+            {
+                self.round_trip.blame_the_group();
+            }
             let oldest = self.in_flight().next().map(|it| it.sent_at);
             if let Some(sent_at) = oldest {
                 // After a late ack, it is the welcome that says what is left to send.

@@ -87,6 +87,13 @@ impl RoundTrip {
         self.queued_ms = took.min(most).as_millis() as u16;
     }
 
+    /// The group has lately refused a packet. A delay of a few seconds is then its own, and it sets the pace itself.
+    pub fn blame_the_group(&mut self) {
+        if self.queued() < LONGEST_PAUSE {
+            self.limit_queue(LONGEST_WAIT);
+        }
+    }
+
     /// Something has shown that the way takes no longer than this.
     pub fn limit_queue(&mut self, most: Duration) {
         self.queued_ms = most.as_millis().min(self.queued_ms.into()) as u16;
