@@ -12,14 +12,14 @@ These are the seconds until no more reports wait than in calm, in `crowds.rs`. B
 
 | The queue; the outage | One path | Four addresses |
 |---|---|---|
-| 1 s; 20 s | 14 | 19 |
-| 3 s; 20 s | 23 | 32 |
-| 5 s; 20 s | 33 | 36 |
-| 9 s; 20 s | 48 | 59 |
-| 15 s; 20 s | **79** | **97** |
-| 40 s; 20 s | 104 | 152 |
-| 5 s; 60 s | 47 | 84 |
-| 15 s; 60 s | 143 | 142 |
+| 1 s; 20 s | 14 | 21 |
+| 3 s; 20 s | 23 | 33 |
+| 5 s; 20 s | 33 | 35 |
+| 9 s; 20 s | 48 | 54 |
+| 15 s; 20 s | **79** | **91** |
+| 40 s; 20 s | 104 | 160 |
+| 5 s; 60 s | 47 | 79 |
+| 15 s; 60 s | 143 | 113 |
 
 The aim was 60 s, which a queue of 15 s misses. No vehicle can know of the queue until its first ack has crossed it, and the acks that follow are late, so each costs a handshake.
 

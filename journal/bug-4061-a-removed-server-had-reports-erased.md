@@ -22,6 +22,20 @@ He has the ticket's secret and the old handshake key, so he can answer any packe
 - With home 1.3 s away and the thief at 0.1 s, the vehicle never learnt home's round trip, since it forgot each overtaken packet too soon.
 - Sending reports to addresses that would not be believed made [a shared link](bug-4002-retries-kept-a-shared-link-full.md) take 35 s to clear, where one address took 14. Those tries are now empty.
 
+## What the first fix broke (bugs 4460 to 4464)
+
+A tester of this fix ran the C and Python vehicles beside a dark home. It had asked home by sending the next real packet there, so each ask was a loss to the window, the back-off and the tests of length.
+
+| Bug | What happened | Cause |
+|---|---|---|
+| 4460 | A backlog at a round trip of 3 s drained six times slower | A whole window went home every 4 s |
+| 4461 | Python's reports waited 9 s | It took those losses for a crowd |
+| 4462 | On a narrow path nothing was delivered | Each test of length went to a dark address |
+| 4463, 4464 | A report waited 18 s at a round trip of 3 s, and for good at 20 s | The lease was taken back before a further address could answer |
+
+Once home has missed three tries, it is now asked by empty probes outside the flight, and tests keep to the address that works. With two misses, a radio that loses 5% paid 2.2% more bytes. A silence now counts from the first try of a further address, and spares what was already sent.
+A narrow path beside a dark home is still found slowly if the first test goes there: Python took 52 to 62 s.
+
 ## What it costs
 
 | | Before | Now |
@@ -36,4 +50,4 @@ A vehicle that home has not answered for 10 s tries it twice before another addr
 
 If home is dark, or both tries are lost, and no other address objects first, the thief is all that the vehicle hears. That is just what it sees beside two dark sites, where it must not wait. So no rule in the vehicle can close this, though asking the other further addresses as well would narrow it.
 
-The tests are in `thieves.rs`, where the thief is a second copy of the group, and Python has two. `removal.vp` is the symbolic model.
+The tests are in `thieves.rs`, where the thief is a second copy of the group, and Python has four. `removal.vp` is the symbolic model.

@@ -13,7 +13,8 @@ OBJECTION_S = 30
 
 class Lease:
     def __init__(self) -> None:
-        self._until = self._sure_until = self._objection_until = self._answered = self._silent_since = -inf
+        self._until = self._sure_until = self._objection_until = self._answered = -inf
+        self._silent_since = inf  # when a further address was first tried, since any answer came
         self._passed: float | None = (
             None  # when home was sent the last packet that it has had time to object to
         )
@@ -25,15 +26,23 @@ class Lease:
         """The time that home has to object."""
         return min(1.125 * min(self._home_s), LONGEST_PATIENCE_S) if self._home_s else LONGEST_PATIENCE_S / 2
 
-    def begin_silence(self, now: float) -> None:
-        self._silent_since = now
+    def on_heard(self) -> None:
+        self._silent_since = inf
+
+    def on_tried(self, now: float) -> None:
+        self._silent_since = min(self._silent_since, now)
+
+    def pending_until(self) -> float | None:
+        """When home will have had time to object to the last packet that counts, if it has yet to."""
+        return None if self._pending is None else self._pending + self.patience_s()
 
     def may_ask(self, now: float) -> bool:
         """Home's silence says nothing while every address is silent."""
-        failover_s = SLOW_FAILOVER_S if self._is_link_slow else FAILOVER_S + 2 * self.patience_s()
+        failover_s = SLOW_FAILOVER_S if self._is_link_slow else FAILOVER_S
         if now <= self._silent_since + failover_s or self._is_making_sure:
             return True
-        self._until, self._passed, self._pending = self._sure_until, None, None
+        self._until = max(min(self._until, now), self._sure_until)  # What was sent under it still counts.
+        self._passed = self._pending = None
         return False
 
     def is_sure(self, now: float) -> bool:

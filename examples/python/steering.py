@@ -13,6 +13,7 @@ from lease import Lease
 SOCKETS = 4
 RENEW_AFTER = 8
 STAY_AWAY_S = 4
+DARK_AFTER_MISSES = 3
 MOST_COPIES = 3
 ANSWERS_A_COPY = 80
 MOST_DEBT = 8 * ANSWERS_A_COPY
@@ -26,6 +27,7 @@ class Way(NamedTuple):
 class Steering:
     def __init__(self, addresses: int, lease: Lease) -> None:
         self._lease, self._detours = lease, 0
+        self.home_misses = 0  # in a row, while a further address answered
         further = random.sample(range(1, addresses), addresses - 1)  # so that a site's vehicles spread out
         self._order = [0, *further]
         self._worked, self._home_at = Way(), inf
@@ -51,8 +53,6 @@ class Steering:
 
     def packet_way(self, retries: int, now: float, moves_on: bool) -> tuple[Way, bool]:
         """The same for a packet, which goes home while there is no lease, and whether an answer counts."""
-        if not retries and not self._unheard:
-            self._lease.begin_silence(now)
         may_ask = self._lease.may_ask(now)
         needs_a_lease = may_ask and not self._lease.covers(now, now)
         self._detours = min(self._detours, max(retries - 1, 0))
@@ -63,7 +63,24 @@ class Steering:
             way, self._detours = way._replace(address=0), self._detours + 1
         if may_ask and not way.address:
             self._lease.on_asked(now)
+        elif way.address:
+            self._lease.on_tried(now)
         return way, may_ask or not way.address or self._lease.is_sure(now)
+
+    def is_home_dark(self) -> bool:
+        return self.home_misses >= DARK_AFTER_MISSES and self._worked.address != 0
+
+    def before_a_packet(self, now: float) -> Way | float:
+        """While home is dark, a packet waits either for a probe that goes this way, or until this time."""
+        may_ask = self._lease.may_ask(now)
+        needs_a_lease = may_ask and not self._lease.covers(now, now)
+        if needs_a_lease and (until := self._lease.pending_until()) is not None:
+            return until
+        if not (needs_a_lease or may_ask and now >= self._home_at):
+            return now
+        self._home_at = now + STAY_AWAY_S
+        self._lease.on_asked(now)
+        return self._worked._replace(address=0)
 
     def has_further(self) -> bool:
         return len(self._order) > 1
@@ -78,8 +95,10 @@ class Steering:
             self._order.remove(way.address)
             self._order.insert(1, way.address)
         self._home_at = min(self._home_at, now + STAY_AWAY_S) if way.address else inf
-        self._worked, self._unheard = way, 0
-        self._lease.begin_silence(now)
+        misses = self.home_misses + (not self._worked.address) + self._detours
+        self._worked, self._unheard, self._detours = way, 0, 0
+        self.home_misses = misses if way.address else 0
+        self._lease.on_heard()
 
     def on_round_trip(self, took_s: float) -> None:
         self._round_trips_s.append(took_s)

@@ -150,6 +150,28 @@ class Rules(unittest.TestCase):
             self.assertEqual(self.vehicle.due(), 0)
             self.assertGreaterEqual(asked, 2)
 
+    def longest_wait_with_home_dark(self, addresses, every_s, reports=1, mtu=1200):
+        self.settle(addresses)
+        vehicle, random, due_since, longest = self.vehicle, Random(1), 0, 0
+        for tick in range(1000, 8000):
+            now = tick / 50
+            if tick % (50 * every_s) == 0 and not vehicle.due():
+                due_since = now
+                for _ in range(reports):
+                    vehicle.push(random.randbytes(150))
+            if (datagram := vehicle.poll(now)) and vehicle.way.address and len(datagram) <= mtu:
+                packet = vehicle.ticket.remembered[-1]
+                self.answer(packet, saved(packet.end or vehicle.position), now + 0.01, vehicle.way)
+            longest = max(longest, (now - due_since) * bool(vehicle.due()))
+        return longest
+
+    def test_a_dark_home_is_not_taken_for_a_crowd(self):
+        self.assertLess(self.longest_wait_with_home_dark(4, every_s=15), 3)
+
+    def test_a_narrow_path_is_found_while_home_is_dark(self):
+        for addresses in 2, 3, 4:
+            self.assertLess(self.longest_wait_with_home_dark(addresses, 20, reports=12, mtu=508), 100)
+
     def test_vehicles_that_share_a_link_let_its_queue_drain(self):
         """It is twice as wide as they need, its queue holds 5 s, and it is out for 20."""
         for addresses in None, 4:

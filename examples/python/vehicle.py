@@ -127,7 +127,7 @@ class Vehicle:
         self._steering = Steering(addresses, self._lease) if addresses else None
         self._ended_key = None  # the handshake key that a hint has said is replaced
         self._queued_s = self._queued_at = 0.0  # the last round trip, and when it ended
-        self._is_requests_turn = False
+        self._is_requests_turn = self._is_searching = False
         self.way = self._hello_way = Way()
         self._retries, self._copy_at = 0, inf
         self._refusals = 0  # since the last grant or Saved
@@ -192,6 +192,11 @@ class Vehicle:
         if has_work and now >= max(
             min(self._packets.due, self._copy_at), self._quiet_until, self._crowded_until
         ):
+            if self._steering and self._steering.is_home_dark() and self.ticket.opened_at is not None:
+                if isinstance(first := self._steering.before_a_packet(now), Way):
+                    return self._probe(first, now)
+                if now < first:
+                    return None
             return self._next_packet(now)
         return None
 
@@ -297,6 +302,23 @@ class Vehicle:
             self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
         return False
 
+    def _probe(self, way: Way, now: float) -> bytes:
+        """An empty packet that gives home its chance to object. Nothing waits for its answer."""
+        self.way = way
+        return self._seal(self.position, [], True, [], now).datagram
+
+    def _seal(self, start, reports, is_retry, extras, now):
+        ticket = self.ticket
+        packet = ticket.grant.seal_packet(
+            ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras, now
+        )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
+        ticket.packets_sent += 1  # rule 1
+        ticket.remembered.append(packet)
+        ticket.ways[packet.number] = self.way
+        ticket.ways.pop(packet.number - REMEMBERED_PACKETS, None)
+        ticket.answered.discard(packet.number - REMEMBERED_PACKETS)
+        return packet
+
     def _next_packet(self, now):
         ticket = self.ticket
         self._follows_silence = self._in_flight is not None
@@ -305,22 +327,26 @@ class Vehicle:
         if is_copy:
             self._steering.on_copy()
         elif self._in_flight:
-            self._path.on_loss(len(self._in_flight.datagram), now)
+            if not self._is_searching:
+                self._path.on_loss(len(self._in_flight.datagram), now)
             self._queued_s /= 2
         elif now > self._queued_at + FORGOTTEN_AFTER_S:
             self._queued_s = 0
         counts, least_s = True, 0.0
         if self._steering:
             moves_on = self._refusals > REFUSALS_IN_AN_ELECTION
-            self.way, counts = self._steering.packet_way(self._retries, now, moves_on)
+            is_pinned = (
+                self._path.is_testing and self._steering.is_home_dark()
+            )  # a dark address shows nothing
+            self.way, counts = self._steering.packet_way(self._retries * (not is_pinned), now, moves_on)
             least_s = self._lease.patience_s() * (self._steering.has_further() and not self.way.address)
         is_requests_turn = self._is_requests_turn and self._request() and not self.urgent
-        self._is_requests_turn = False
+        self._is_requests_turn, self._is_searching = False, not (counts or self.urgent)
         start, extras, sent = self.position or Position(), [], 0
         if ticket.opened_at is None:  # rule 2
             reports, extras = self._opening_report(now), self._opening_extras()
             start, is_urgent = ticket.grant.position if reports else start, bool(reports)
-        elif is_requests_turn or not (counts or self.urgent):
+        elif is_requests_turn or self._is_searching:
             reports, is_urgent = [], False
         else:
             reports, is_urgent = self._reports(now)
@@ -337,16 +363,9 @@ class Vehicle:
         extras = extras or request
         is_retry = self._held_and_sent > 0 or self._urgent_was_sent or ticket.opened_at is None
         self._urgent_was_sent |= has_place
-        packet = ticket.grant.seal_packet(
-            ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras, now
-        )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
+        packet = self._seal(start, reports, is_retry, extras, now)
         if is_urgent:
             self.urgent_end = packet.end
-        ticket.packets_sent += 1  # rule 1
-        ticket.remembered.append(packet)
-        ticket.ways[packet.number] = self.way
-        ticket.ways.pop(packet.number - REMEMBERED_PACKETS, None)
-        ticket.answered.discard(packet.number - REMEMBERED_PACKETS)
         if preface:
             ticket.prefaces.append(packet)
         if request:
@@ -532,7 +551,8 @@ class Vehicle:
         is_latest = packet is self._in_flight  # news of one that was sent again calls for no retry
         if is_latest:
             self._in_flight = None
-        self._crowding.on_answer(is_latest and self._follows_silence, now)
+        is_news = not self._steering or self._steering.home_misses < 2  # of the radio, and not of a dark home
+        self._crowding.on_answer(is_latest and self._follows_silence and is_news, now)
         self._crowded_until = 0.0
         round_trip_s = now - sent_at(packet)
         self._first_retry_s = min(max(FIRST_RETRY_S, 2 * round_trip_s), LONGEST_RETRY_S)  # on a slow radio

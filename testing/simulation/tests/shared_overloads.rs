@@ -359,3 +359,40 @@ fn known_issue_3682_a_short_stall_stays_short_if_copies_go_to_further_addresses(
     let wait = wait_after_a_stall(Paths::new(4, Ports::Several));
     assert!(wait <= seconds(1), "copies prolonged the stall to {wait:?}");
 }
+
+/// One of five busy servers dies just after a fifteenth of the fleet has come back with backlogs. Gives the sum of each
+/// second's p99.
+fn waits_when_a_site_dies_amid_a_backlog(paths: Paths) -> Duration {
+    const VEHICLES: usize = 3000;
+    let shape = Shape {
+        periods_ms: &[1000],
+        converge: Duration::from_millis(300),
+        ..Shape::calm(5, 1, VEHICLES)
+    };
+    let mut world = reporting(1, shape);
+    limit(&mut world, 1000);
+    (0..VEHICLES).for_each(|it| world.set_paths(it, paths));
+    world.run_for(seconds(4));
+    (0..VEHICLES)
+        .step_by(15)
+        .for_each(|it| world.push_reports(it, 65));
+    world.run_for(seconds(1));
+
+    let began = world.now();
+    world.inflict(Fault::CutPower(world.servers()[3]));
+    world.run_for(seconds(10));
+    world.is_reporting = false;
+    world.run_until_acked(seconds(60));
+    world.p99_by_second(began).into_iter().sum()
+}
+
+#[test]
+#[should_panic(expected = "copies made it worse")]
+fn known_issue_4001_copies_do_not_lengthen_the_waits_of_servers_that_are_full() {
+    let [with, without] = [Paths::new(4, Ports::Several), Paths::AS_IN_0_3]
+        .map(waits_when_a_site_dies_amid_a_backlog);
+    assert!(
+        with <= without,
+        "copies made it worse: {with:?}, against {without:?}"
+    );
+}

@@ -57,8 +57,8 @@ pub(crate) struct Flight {
     pub steering: Steering,
     copies: Copies,
     overtaken: Option<Boxed<late::Overtaken>>,
-    /// The echo and number of the last packet to go home. Its hint counts even if another address has answered first.
-    last_home: Option<(u64, u16)>,
+    /// The echoes of the last two packets to go home. Their hints count even if another address has answered first.
+    last_home: [u64; 2],
     /// The last preface to be answered: its short sequence number, how many reports it told of, and its path.
     prefaced: (u16, u8, Path),
     round_trip: RoundTrip,
@@ -70,6 +70,8 @@ pub(crate) struct Flight {
     timer: Duration,
     /// The end of the pause that a server asked for. Only an urgent report cuts it short.
     retry_at: Duration,
+    /// Until then it waits for home to object.
+    pub lease_at: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -101,6 +103,37 @@ pub(crate) struct Packet {
     pub role: gaps::Role,
 }
 
+impl Packet {
+    /// With nothing special about it.
+    pub fn new(
+        epoch: Epoch,
+        expected: Expected,
+        echo: u64,
+        bytes: usize,
+        path: Path,
+        sent_at: Duration,
+    ) -> Self {
+        Self {
+            epoch,
+            expected,
+            echo,
+            bytes: bytes as u16,
+            plain_bytes: bytes as u16,
+            sent_at,
+            path,
+            is_first_try: true,
+            leads: false,
+            is_urgent: false,
+            is_lone: false,
+            prefaces: 0,
+            was_answered: false,
+            was_refused: false,
+            load: Load::default(),
+            role: gaps::Role::default(),
+        }
+    }
+}
+
 /// A packet that has been answered.
 pub(crate) struct Answered {
     pub packet: Packet,
@@ -127,7 +160,7 @@ impl Flight {
             steering: Steering::new(Paths::AS_IN_0_3),
             copies: Copies::default(),
             overtaken: None,
-            last_home: None,
+            last_home: [0; 2],
             prefaced: (0, 0, Path::HOME),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
@@ -135,11 +168,16 @@ impl Flight {
             gaps: 0,
             timer: Duration::ZERO,
             retry_at: Duration::ZERO,
+            lease_at: Duration::ZERO,
         }
     }
 
     /// When another packet may be sent, or `None` if that waits on an answer.
     pub fn room_at(&self) -> Option<Duration> {
+        Some(self.window_opens_at()?.max(self.lease_at))
+    }
+
+    fn window_opens_at(&self) -> Option<Duration> {
         if self.is_empty() {
             return Some(self.timer.max(self.retry_at));
         }
@@ -239,7 +277,10 @@ impl Flight {
     /// The next packet's path, on which its contents depend, and the steering that [`sent`](Self::sent) is to be given with it.
     pub fn steer(&self, now: Duration, rng: &mut impl Rng) -> (Path, Steering) {
         let mut steering = self.steering;
-        (steering.packet_path(self.retries(), now, rng), steering)
+        // A test of length says nothing if it goes to an address that is dark.
+        let is_pinned = self.mtu.is_testing() && steering.is_home_dark();
+        let retries = self.retries() * u8::from(!is_pinned);
+        (steering.packet_path(retries, now, rng), steering)
     }
 
     pub fn sent(
@@ -252,7 +293,7 @@ impl Flight {
         self.steering = *steering;
         packet.is_first_try = self.retries() == 0;
         if packet.path.address == 0 && self.steering.paths().addresses > 1 {
-            self.last_home = Some((packet.echo, packet.expected.packet_number));
+            self.last_home = [packet.echo, self.last_home[0]];
         }
         // The vehicle may since have moved to a slower radio.
         if self.packets.is_empty() && self.round_trip.age(packet.sent_at) > ACK_KEY_LIFE {
@@ -374,12 +415,13 @@ impl Flight {
         &mut self,
         open: impl Fn(&Packet) -> Option<T>,
         is_refusal: impl Fn(&T) -> bool,
+        from: Option<Path>,
         now: Duration,
         rng: &mut impl Rng,
     ) -> Option<(T, Answered)> {
         let mut newest_first = self.packets.iter().enumerate().rev();
         let Some((index, ack)) = newest_first.find_map(|(at, it)| Some((at, open(it)?))) else {
-            self.see_if_overtaken(|it| open(it).is_some(), now);
+            self.see_if_overtaken(|it| open(it).is_some(), from, now);
             return None;
         };
         let took_a_retry = self.learn_path(index, now);
@@ -466,9 +508,10 @@ impl Flight {
 
     /// The number of the packet that ended in `echo`. On a slow link it has been sent again by now.
     pub fn find(&self, echo: u64) -> Option<u16> {
-        let sent = (self.packets.iter()).map(|it| (it.echo, it.expected.packet_number));
-        let (_, number) = sent.chain(self.last_home).find(|it| it.0 == echo)?;
-        Some(number)
+        let packet = self.packets.iter().find(|it| it.echo == echo);
+        // With further addresses no ack calls a handshake off, so any number will do.
+        let went_home = (echo != 0 && self.last_home.contains(&echo)).then_some(u16::MAX);
+        packet.map(|it| it.expected.packet_number).or(went_home)
     }
 
     /// Whether an ack may be acted on. `from` is its path, if the host knows that.
@@ -555,7 +598,14 @@ impl Flight {
     }
 
     fn oldest_was_lost(&mut self, now: Duration) {
-        if let Some(oldest) = self.packets.get(self.abandoned) {
+        let was_searching = |it: &Packet| {
+            it.expected.reports == 0 && self.steering.is_searching(it.path, it.sent_at)
+        };
+        if let Some(oldest) = self
+            .packets
+            .get(self.abandoned)
+            .filter(|it| !was_searching(it))
+        {
             self.mtu.lost(oldest.bytes, oldest.is_lone, now);
         }
     }

@@ -13,9 +13,9 @@ use crate::timing::LONGEST_WAIT;
 const LIFE_MS: u64 = 10_000;
 /// Tries that nothing separates but waiting count as one question, even on the slowest link.
 const LONGEST_QUESTION_MS: u64 = 120_000;
-/// A silence that outlasts two tries of home by this much is taken for the radio's.
+/// A silence that outlasts the first try of a further address by this much is taken for the radio's.
 const FAILOVER_MS: u64 = 2_000;
-/// Or this in all, where each try takes many seconds.
+/// Or by this, where each try takes many seconds.
 const SLOW_FAILOVER_MS: u64 = 60_000;
 /// Anyone who sees a packet can forge an objection, so one must not keep the vehicle from its further addresses for ever.
 const OBJECTION_MS: u64 = 30_000;
@@ -28,7 +28,8 @@ pub(crate) struct Lease {
     pending_ms: Option<u64>,
     /// When an answer was last believed.
     answered_ms: u64,
-    silent_since_ms: u64,
+    /// When a further address was first tried, since any answer came.
+    silent_since_ms: Option<u64>,
     pub is_link_slow: bool,
     /// An answer has not been believed. The radio works, then, so no silence takes back what home's says next.
     is_making_sure: bool,
@@ -84,20 +85,33 @@ impl Lease {
     pub fn is_out_of_reach(&self, now: Duration) -> bool {
         let failover_ms = match self.is_link_slow {
             true => SLOW_FAILOVER_MS,
-            false => FAILOVER_MS + 2 * ms(self.patience()),
+            false => FAILOVER_MS,
         };
-        ms(now) > self.silent_since_ms + failover_ms && !self.is_making_sure
+        (self.silent_since_ms).is_some_and(|it| ms(now) > it + failover_ms) && !self.is_making_sure
     }
 
-    pub fn begin_silence(&mut self, now: Duration) {
-        self.silent_since_ms = ms(now);
+    pub fn on_heard(&mut self) {
+        self.silent_since_ms = None;
     }
 
-    /// Home's silence says nothing while every address is silent, and what it seemed to say is then taken back.
+    /// A packet is going to a further address.
+    pub fn on_tried(&mut self, now: Duration) {
+        self.silent_since_ms.get_or_insert(ms(now));
+    }
+
+    /// When home will have had time to object to the last packet that counts, if it has yet to.
+    pub fn pending_until(&self) -> Option<Duration> {
+        Some(Duration::from_millis(
+            self.pending_ms? + ms(self.patience()),
+        ))
+    }
+
+    /// Home's silence says nothing while every address is silent, so the lease then ends. What was sent under it still counts.
     pub fn may_ask(&mut self, now: Duration) -> bool {
         let is_out_of_reach = self.is_out_of_reach(now);
         if is_out_of_reach {
-            (self.until_ms, self.passed_ms, self.pending_ms) = (self.sure_until_ms, None, None);
+            self.until_ms = self.until_ms.min(ms(now)).max(self.sure_until_ms);
+            (self.passed_ms, self.pending_ms) = (None, None);
         }
         !is_out_of_reach
     }

@@ -12,8 +12,10 @@ use crate::lease::Lease;
 
 /// A lone loss says little about home, and a report that goes elsewhere costs the group a crossing between sites.
 const STAY_AFTER_A_LOSS_S: u32 = 2;
-/// If home stays dead, one packet in so long is wasted. Two of them renew the [`Lease`] before it ends.
+/// If home stays dead, it is sent one packet in so long. Two of them renew the [`Lease`] before it ends.
 const STAY_S: u32 = 4;
+/// Fewer are common on a poor radio, where probes would only add to the bill.
+const DARK_AFTER_MISSES: u8 = 3;
 /// Retries in a row after which a spare port is replaced, in case a NAT has a bad entry for every one. That is about 9 s.
 const RENEW_AFTER: u8 = 8;
 /// To replace an only port loses every answer that is on its way, so that waits for longer than the slowest round trip.
@@ -92,6 +94,13 @@ impl Paths {
     }
 }
 
+/// What a packet for a further address waits for.
+pub(crate) enum First {
+    /// An empty packet goes home by this path. It is no part of the flight, so its loss costs nothing.
+    Probe(Path),
+    WaitUntil(Duration),
+}
+
 /// Remembers the path that last worked, and orders the others.
 #[derive(Clone, Copy)]
 pub(crate) struct Steering {
@@ -114,6 +123,8 @@ pub(crate) struct Steering {
     is_moving_on: bool,
     /// Retries since the first try that went home out of turn, for want of a lease.
     detours: u8,
+    /// Tries of home that have gone unanswered, in a row, while a further address answered.
+    home_misses: u8,
     pub lease: Lease,
 }
 
@@ -131,6 +142,7 @@ impl Steering {
             is_trying_home: false,
             is_moving_on: false,
             detours: 0,
+            home_misses: 0,
             lease: Lease::default(),
         }
     }
@@ -150,9 +162,6 @@ impl Steering {
 
     /// As [`path`](Self::path), for a packet. Its answer is of no use without a lease, so until there is one it goes home.
     pub fn packet_path(&mut self, retries: u8, now: Duration, rng: &mut impl Rng) -> Path {
-        if (retries, self.unheard) == (0, 0) {
-            self.lease.begin_silence(now);
-        }
         let may_ask = self.lease.may_ask(now);
         let needs_a_lease = may_ask && !self.lease.covers(now, now);
         self.detours = self.detours.min(retries.saturating_sub(1));
@@ -165,8 +174,30 @@ impl Steering {
         }
         if path.address == 0 && may_ask {
             self.lease.on_asked(now);
+        } else if path.address != 0 {
+            self.lease.on_tried(now);
         }
         path
+    }
+
+    /// Home has missed several tries, and a further address answers. A report that went home now would only be lost.
+    pub fn is_home_dark(&self) -> bool {
+        self.home_misses >= DARK_AFTER_MISSES && self.address != 0
+    }
+
+    /// Call it while [that](Self::is_home_dark) is so, when a packet is due. Says what must come first.
+    pub fn before_a_packet(&mut self, now: Duration) -> Option<First> {
+        let may_ask = self.lease.may_ask(now);
+        let needs_a_lease = may_ask && !self.lease.covers(now, now);
+        let is_time = now.as_secs() as u32 >= self.home_at_s;
+        if let Some(at) = self.lease.pending_until().filter(|_| needs_a_lease) {
+            return Some(First::WaitUntil(at));
+        } else if !(needs_a_lease || may_ask && is_time) {
+            return None;
+        }
+        self.home_at_s = (now.as_secs() as u32).saturating_add(STAY_S);
+        self.lease.on_asked(now);
+        Some(First::Probe(self.on(0, self.socket)))
     }
 
     /// Whether an answer to the packet that is going by `path` will not be believed. It then need carry no report.
@@ -286,14 +317,27 @@ impl Steering {
         }
     }
 
+    /// Whether a first try that took `path` is from before it came home. Its answer then says nothing against home.
+    pub fn has_left(&self, path: Path) -> bool {
+        path.address != 0 && self.address == 0 && !self.is_moving_on
+    }
+
+    pub fn on_heard(&mut self) {
+        self.unheard = 0;
+        self.lease.on_heard();
+    }
+
     /// A datagram that took `path` has been answered.
     pub fn worked(&mut self, path: Path, now: Duration) {
         if path.address >= self.paths.addresses.max(1) {
             return;
         }
-        (self.unheard, self.is_moving_on) = (0, false);
-        self.lease.begin_silence(now);
+        self.is_moving_on = false;
         let home_failed_again = core::mem::take(&mut self.is_trying_home);
+        let misses = u8::from(home_failed_again || path.address != self.address)
+            + core::mem::take(&mut self.detours);
+        self.home_misses = self.home_misses.saturating_add(misses) * u8::from(path.address != 0);
+        self.on_heard();
         if path.address != 0 && self.address == 0 {
             let stay_s = match home_failed_again {
                 true => STAY_S,

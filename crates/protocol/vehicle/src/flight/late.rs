@@ -7,7 +7,11 @@ use core::{mem, time::Duration};
 use wire::MAX_DATAGRAM_BYTES;
 
 use super::{Flight, Packet, SPARING_AFTER_BUSY};
-use crate::{collections::boxed, timing::Backoff};
+use crate::{
+    Path,
+    collections::boxed,
+    timing::{Backoff, LONGEST_WAIT},
+};
 
 /// A first try whose retry was answered before it. A slow group answers both at once, and either may arrive first.
 pub(super) struct Overtaken {
@@ -51,7 +55,10 @@ impl Flight {
         let was_lost = self.is_unanswered() || was_copied && !packet.is_first_try;
         // That home is still dead says nothing of the radio.
         let is_news = !self.steering.is_trying_home();
-        self.steering.worked(packet.path, now);
+        match packet.is_first_try && self.steering.has_left(packet.path) {
+            true => self.steering.on_heard(),
+            false => self.steering.worked(packet.path, now),
+        }
         self.steering
             .on_round_trip(now.saturating_sub(packet.sent_at));
         if was_copied && packet.leads && !self.is_unanswered() {
@@ -67,14 +74,34 @@ impl Flight {
                 self.copies.refund(!is_news);
             }
             let is_its_first_try = |it: &&Packet| it.is_first_try && it.leads;
-            self.overtaken = (self.packets[..index].iter().rfind(is_its_first_try)).map(|it| {
-                boxed(Overtaken {
-                    packet: *it,
-                    was_refunded: was_copied,
-                })
-            });
+            let first_try = self.packets[..index].iter().rfind(is_its_first_try);
+            // A probe's answer matters more, since it brings the vehicle home.
+            if !self.steering.is_home_dark() || first_try.is_some_and(|it| it.path.address == 0) {
+                self.overtaken = first_try.map(|it| {
+                    boxed(Overtaken {
+                        packet: *it,
+                        was_refunded: was_copied,
+                    })
+                });
+            }
         }
         was_lost && is_news
+    }
+
+    /// A probe has gone home. Its answer, like an overtaken first try's, only shows that its path is sound.
+    pub fn probed(&mut self, packet: Packet) {
+        self.last_home = [packet.echo, self.last_home[0]];
+        // On a slow link the first of two is answered after the second has gone.
+        let awaited_for = 2 * LONGEST_WAIT + self.round_trip.queued();
+        (self.overtaken).take_if(|it| {
+            it.was_refunded
+                || it.packet.path.address != 0
+                || it.packet.sent_at + awaited_for < packet.sent_at
+        });
+        self.overtaken.get_or_insert(boxed(Overtaken {
+            packet,
+            was_refunded: false,
+        }));
     }
 
     /// Call it when reports have been saved. Later ones that rode on other copies than the one that won may have gone nowhere.
@@ -87,17 +114,23 @@ impl Flight {
     }
 
     /// Call it for an ack that answers no packet in flight. If it answers the overtaken one, that one's path was sound.
-    pub(super) fn see_if_overtaken(&mut self, answers: impl Fn(&Packet) -> bool, now: Duration) {
+    pub(super) fn see_if_overtaken(
+        &mut self,
+        answers: impl Fn(&Packet) -> bool,
+        from: Option<Path>,
+        now: Duration,
+    ) {
         if let Some(it) = self.overtaken.take_if(|it| answers(&it.packet)) {
             if it.was_refunded {
                 self.copies.undo_refund();
             }
             let took = now.saturating_sub(it.packet.sent_at);
             self.copies.sample(took);
-            if it.packet.path.address == 0 {
+            if it.packet.path.address == 0 && from.is_none_or(|it| it.address == 0) {
                 self.steering.lease.on_home_round_trip(took);
             }
             self.steering.worked(it.packet.path, now);
+            self.lease_at = Duration::ZERO;
         }
     }
 }

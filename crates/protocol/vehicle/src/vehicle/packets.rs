@@ -9,7 +9,7 @@ use wire::{
 };
 
 use super::{NO_HOLE, Stage, Vehicle};
-use crate::{Outbox, Path, Sent, Transmit, flight::Packet, keys::Keys};
+use crate::{Outbox, Path, Sent, Transmit, flight::Packet, keys::Keys, paths::First};
 
 /// A short packet gives its age only from this many seconds away, so that a retry costs no more bytes than the first try.
 const AWAY_WORTH_TELLING: u8 = 15;
@@ -68,6 +68,17 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         out: &mut Buffer,
     ) -> Option<Transmit> {
         self.packet_due_at().filter(|at| *at <= now)?;
+        // A ticket's first packet must be its opening one, so that goes home itself.
+        if self.stage == Stage::Open && self.flight.steering.is_home_dark() {
+            match self.flight.steering.before_a_packet(now) {
+                Some(First::Probe(path)) => return self.seal_probe(path, now, out),
+                Some(First::WaitUntil(at)) => {
+                    self.flight.lease_at = at;
+                    return None;
+                }
+                None => {}
+            }
+        }
         let (front, unsent, is_opening) = (
             self.held().start,
             self.unsent(),
@@ -217,22 +228,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             end,
         };
         let packet = Packet {
-            epoch: header.epoch,
-            expected,
-            echo: tag.short(),
-            bytes: len as u16,
             plain_bytes,
-            sent_at: now,
-            path,
-            is_first_try: true,
             leads: start.next == front || is_opening,
             is_urgent,
             is_lone: reports == 1 && !is_opening,
             prefaces,
-            was_answered: false,
-            was_refused: false,
-            load: Default::default(),
-            role: Default::default(),
+            ..Packet::new(header.epoch, expected, tag.short(), len, path, now)
         };
         let has_backlog = end.next < unsent.end && !self.has_urgent() && !needs_preface;
         self.flight.sent(packet, &steering, has_backlog, rng);
@@ -245,6 +246,35 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             sent: Sent::Packet { header, expected },
             path,
         })
+    }
+
+    #[inline(never)] // As for `fill`.
+    fn seal_probe(&mut self, path: Path, now: Duration, out: &mut Buffer) -> Option<Transmit> {
+        let (keys, end) = (
+            self.keys.as_mut()?,
+            self.outbox.position().unwrap_or_default(),
+        );
+        let Some(header) = keys.next_header(now) else {
+            self.close(now);
+            return None;
+        };
+        let (len, tag) =
+            PacketWriter::new(out, end.next).seal(header, true, &keys.packet_key(header.epoch));
+        let expected = Expected {
+            packet_number: header.packet_number,
+            reports: 0,
+            end,
+        };
+        (self.flight).probed(Packet::new(
+            header.epoch,
+            expected,
+            tag.short(),
+            len,
+            path,
+            now,
+        ));
+        let sent = Sent::Packet { header, expected };
+        Some(Transmit { len, sent, path })
     }
 
     /// The room to keep for [`ExtrasBuf::overtaken_by`].

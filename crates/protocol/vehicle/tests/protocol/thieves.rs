@@ -130,3 +130,69 @@ fn known_issue_4300_a_removed_server_has_no_report_erased_while_home_is_dark() {
     world.link.is_dead = Some(|it| it.address == 0);
     world.report_every(secs(1), 10);
 }
+
+fn with_home_dark(seed: u64, addresses: u8, round_trip: Duration) -> World {
+    let paths = Paths::new(addresses, Ports::Several);
+    let mut world = World::new(seed, HOUR).with_paths(paths);
+    world.link.extra = round_trip / 2 - ms(50);
+    world.report_every(secs(10), 3);
+    world.drain();
+    world.waits.clear();
+    world.link.is_dead = Some(|it| it.address == 0);
+    world
+}
+
+/// Bug 4460.
+#[test]
+fn asking_a_dark_home_costs_a_backlog_little() {
+    for (seed, round_trip) in (0..4).flat_map(|seed| [ms(100), secs(3)].map(|it| (seed, it))) {
+        let [away, at_home] = [true, false].map(|is_dark| {
+            let mut world = with_home_dark(seed, 4, round_trip);
+            world.link.is_dead = world.link.is_dead.filter(|_| is_dark);
+            world.link.radio = Some((300, secs(2)));
+            (0..3000).for_each(|_| world.push(400));
+            world.drain()
+        });
+        assert!(
+            away <= at_home * 5 / 4 + 8 * round_trip,
+            "{away:?}, for {at_home:?}"
+        );
+    }
+}
+
+/// Bug 4462.
+#[test]
+fn a_narrow_path_is_found_while_home_is_dark() {
+    for (seed, addresses) in (0..10).flat_map(|seed| [2, 3, 4].map(|it| (seed, it))) {
+        let mut world = with_home_dark(seed, addresses, ms(100));
+        world.link.mtu = Some(508);
+        world.report_every(secs(5), seed as usize % 3);
+        (0..12).for_each(|_| world.push(150));
+        let took = world.drain();
+        assert!(took <= secs(40), "{took:?} with {addresses} addresses");
+    }
+}
+
+/// Bug 4463.
+#[test]
+fn a_dark_home_costs_a_slow_link_a_few_round_trips() {
+    for seed in 0..10 {
+        let mut world = with_home_dark(seed, 4, secs(3));
+        world.report_every(secs(15), 6);
+        world.drain();
+        assert!(world.longest_wait() <= secs(11), "{:?}", world.waits);
+    }
+}
+
+/// Bug 4464.
+#[test]
+fn a_vehicle_whose_acks_all_come_late_can_boot_while_home_is_dark() {
+    for (seed, addresses) in (0..10).flat_map(|seed| [2, 4].map(|it| (seed, it))) {
+        let mut world = World::new(seed, HOUR).with_paths(Paths::new(addresses, Ports::Several));
+        world.link.extra = secs(10);
+        world.link.is_dead = Some(|it| it.address == 0);
+        world.report_every(secs(20), 12);
+        assert!(world.vehicle.pending() <= 6, "{}", world.vehicle.pending());
+        world.assert_all_saved_once();
+    }
+}
