@@ -806,3 +806,42 @@ fn a_result_goes_at_once_when_the_link_is_back() {
     let next = inbox.next_deadline(vehicle).unwrap();
     assert!(*now < next && next < *now + secs(1));
 }
+
+/// The group never gets the result. Someone on the path has that one packet's ack key, and answers it half a minute later.
+#[test]
+#[should_panic(expected = "the result was dropped")]
+fn known_issue_4301_a_leaked_ack_key_forges_no_reply_after_ten_seconds() {
+    let mut bench = Bench::new(1);
+    let envelope = bench.sign(command(1, 5, b"unlock"));
+    bench.offer(&envelope);
+    bench.inbox.finish(b"done").unwrap();
+    let Bench {
+        group,
+        vehicle,
+        inbox,
+        now,
+        rng,
+        ..
+    } = &mut bench;
+    let (out, mut forged) = (&mut [0; _], None);
+    for second in 0..180 {
+        *now += secs(1);
+        let mut replies = Vec::from_iter(forged.take_if(|_| second == 150));
+        while let Some(sent) = inbox.poll_transmit(vehicle, *now, rng, out) {
+            match group.answer_inbox(&out[..sent.len], &envelope, *now) {
+                Some((reply, _)) if second <= 120 => forged = Some(reply),
+                Some(_) => {}
+                None => replies.extend(
+                    group
+                        .receive(&out[..sent.len], *now)
+                        .iter()
+                        .map(|it| it.to_vec()),
+                ),
+            }
+        }
+        for reply in replies {
+            inbox.receive(vehicle, None, *now, rng, &reply).unwrap();
+        }
+    }
+    assert!(!inbox.is_idle(), "the result was dropped");
+}
