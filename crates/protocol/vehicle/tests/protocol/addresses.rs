@@ -282,3 +282,21 @@ fn a_further_address_cannot_keep_a_handshake_from_home_by_refusing_it() {
     let hello = world.sent.iter().find(|it| it.what == Sent::Hello);
     assert_eq!(hello.unwrap().path.address, 0);
 }
+
+/// Bug 3301.
+#[test]
+fn with_further_addresses_no_ack_calls_off_the_handshake_of_a_hint_that_names_the_same_key() {
+    for addresses in [1, 2] {
+        let paths = Paths::new(addresses, Ports::Fixed);
+        let mut world = World::connected(1, HOUR).with_paths(paths);
+        world.report_every(secs(5), 8);
+        world.push(100);
+        world.transmit();
+        let echo = wire::Tag(*world.sent.last().unwrap().bytes.last_chunk().unwrap());
+        world.deliver(&wire::Reply::expired(echo, world.group.key_id()));
+
+        assert_eq!(world.drain(), ms(100));
+        world.run_for(secs(2));
+        assert_eq!(world.hellos(), usize::from(addresses > 1));
+    }
+}
