@@ -12,6 +12,7 @@ There is now one rule, `Gossip::knows_revocations`, for every request but these:
 |---|---|
 | `bootstrap`, fresh rekeys, recoveries, records of credentials, a finalisation, and a removal that the root has signed | They carry the root's signature, and must work with no quorum |
 | Status, metrics and the directory | They are how an operator finds out what is wrong |
+| `GET /v1/bootstrap` | It changes nothing, and gives the root what it is to sign. `Server::bootstrap` checks that signature on the `POST` |
 | The steps of a probe that only test or read a store | `unsafe-recover` reads the store through one survivor. Steps that leave a note there wait, as does a wipe of the log |
 
 Three more holes of the same kind were closed, by reading:
@@ -21,6 +22,6 @@ Three more holes of the same kind were closed, by reading:
 - A request whose key ends is no longer sent again. One that has been sent already may still act.
 
 The cost is that an admin's changes wait as queries do, for about a round trip after a start. A server that restarts with no control group and too few peers takes only the root's orders.
-Two sites that were both down at a revocation can still vouch for each other, until they hear from a third.
+So before `bootstrap`, `remove` needs the root key. Two sites that were both down at a revocation could still vouch for each other, which was [bug 4278](bug-4278-two-sites-vouched-for-each-other.md).
 
 `access/revoked_admin_acts_through_a_restarting_server.py` is broken without the fix. The tests in `daemon/src/http/tests/callers.rs` try every route with every role and every way for its key to end.

@@ -8,6 +8,6 @@ When the credential is issued, every report below the number is dated before its
 
 We did not give such reports by their dates, since a wrong clock could then give away a seller's. Nor does the recovery revoke every dated reader, most of which it has not touched.
 
-It costs such a query one more read, and only in such a group. A reader that asks only for numbers from its first on is not refused, and has the vehicle's alarm to go by. After a restore the credential must still be issued again, as the guide says.
+It costs such a query one more read, and only in such a group. A reader that asks only for numbers from its first on is not refused, and has the vehicle's alarm to go by. It left out [restores](bug-4276-a-buyer-missed-reports-after-a-restore.md) and [the list](bug-4277-the-list-withheld-a-buyers-own-report.md).
 
 `access/buyer_misses_reports_after_an_unsafe_recovery.py` is broken without the fix.

@@ -1,5 +1,5 @@
 """A buyer's credential begins at the van's sixth report. An unsafe recovery then loses the last four before that, and gives
-their numbers to the buyer's own. Neither a query nor the feed may withhold those and succeed, and the credential that
+their numbers to the buyer's own. No query, feed or list may withhold those and succeed, and the credential that
 the refusal asks for must be given them all, and none of the seller's."""
 
 import subprocess as sp
@@ -40,15 +40,18 @@ time.sleep(1.5)
 after_the_loss = int(time.time() * 1000)
 time.sleep(1.5)
 mine = [f"buyer-{it}" for it in range(6)]
-need(group.send("van", mine, 4, patience=90), "no ack after the recovery")
 
 
 def read(*command):
     return group.run(*command, "--server", 4, "--credentials", buyer)
 
 
+need(group.send("van", mine[:2], 4, patience=90), "no ack after the recovery")
+silent = [] if is_refused(read("vehicles", "--latest"), "issued again") else ["the list"]
+need(group.send("van", mine[2:], 4, patience=90), "no ack after the recovery")
+need("buyer-5" in read("vehicles", "--latest").stdout, "the list lacks a report that is past those numbers")
 reads = ("query", "van", "--last", 6), ("query", "van"), ("feed",)
-silent = [it for it in reads if not is_refused(read(*it), "issued again")]
+silent += [it for it in reads if not is_refused(read(*it), "issued again")]
 group.must(
     "credential",
     "issue",

@@ -9,7 +9,10 @@ use directory::{CredentialList, Directory, GroupVersion, Invalid, ServerId};
 use keys::{SeriesSecret, WrappedSecret};
 use wire::{Secret, SignedHandshakeKey};
 
-use super::patches::Patches;
+use super::{
+    patches::Patches,
+    vouchers::{PEERS_TO_MATCH, Shown, Vouchers},
+};
 use crate::messages::{Header, Message, Patch};
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
@@ -17,8 +20,6 @@ const ASK_INTERVAL: Duration = Duration::from_millis(200);
 /// Every server hears of a change from the control leader within a second. Those that it turns away
 /// in each [`ASK_INTERVAL`] get their copies from neighbours instead.
 const MAX_GIVEN: usize = 8;
-/// With this server they make three, so at least one is not on a disk that was rolled back.
-const PEERS_TO_MATCH: usize = 2;
 /// Twice what news usually takes to reach every server.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
 /// Outlasts two check-ins, and is shorter than `credential revoke` waits for a silent server.
@@ -36,10 +37,7 @@ pub(crate) struct Gossip {
     given: (usize, Duration),
     changed: bool,
     started_empty: bool,
-    /// The first peers to have shown that they know nothing that we do not.
-    matched: BTreeSet<ServerId>,
-    /// Whether a peer in another site has. A site's servers go down and come back together, having missed the same news.
-    has_matched_afar: bool,
+    vouchers: Vouchers,
     /// The first version that the control group told this process was current.
     confirmed_version: Option<u64>,
     /// When a backup last brought news of credentials, and the first peers that have since shown that they have it.
@@ -62,8 +60,7 @@ impl Gossip {
             next_ask_of_stranger: Duration::ZERO,
             given: Default::default(),
             changed: true,
-            matched: BTreeSet::new(),
-            has_matched_afar: false,
+            vouchers: Vouchers::default(),
             confirmed_version: None,
             spreading: None,
             in_touch_until: Duration::ZERO,
@@ -104,14 +101,23 @@ impl Gossip {
     }
 
     /// `header` came with an answer to this process. No other frame shows what its sender knows *now*: it
-    /// may have been queued for our last process, before a revocation.
-    pub fn compare_with(&mut self, peer: ServerId, is_afar: bool, header: &Header) {
+    /// may have been queued for our last process, before a revocation. `asked` are all the peers that are being asked.
+    pub fn compare_with(
+        &mut self,
+        (peer, is_afar): (ServerId, bool),
+        header: &Header,
+        asked: &BTreeSet<ServerId>,
+        now: Duration,
+    ) {
         let matches = !self.differs_from(header)
             && (header.directory_version > 0 || self.directory.version == 0);
-        self.has_matched_afar |= matches && is_afar;
-        if matches && self.matched.len() < PEERS_TO_MATCH {
-            self.matched.insert(peer);
-        }
+        let shown = match matches {
+            true => Shown::Same,
+            false if header.directory_version > self.directory.version => Shown::Later,
+            false => Shown::Other,
+        };
+        self.vouchers.on_answer(peer, is_afar, shown, now);
+        self.vouchers.weigh(asked, now);
     }
 
     /// Whether to ask the sender of `header` for its directory.
@@ -164,7 +170,7 @@ impl Gossip {
     /// Whether its directory is more than the founding file's word, though it may be old. That must do for the few
     /// calls that mend a group with no quorum.
     pub fn knows_its_group(&self) -> bool {
-        !self.started_empty || !self.matched.is_empty() || self.is_confirmed()
+        !self.started_empty || self.vouchers.has_any() || self.is_confirmed()
     }
 
     /// The control group's leader, or a peer in another site, knew of no revocation `at` that time that will not reach us.
@@ -189,11 +195,10 @@ impl Gossip {
         now < self.in_touch_until || self.directory.version == 0
     }
 
-    /// Whether it has caught up with who has been revoked, and so may act on a caller's word. That needs two peers' word.
-    /// A server that began with nothing needs the control group's, since the peers that it met may have done so too.
+    /// Whether it has caught up with who has been revoked, and so may act on a caller's word.
+    /// A server that began with nothing needs the control group's word, since the peers that it met may have done so too.
     pub fn knows_revocations(&self) -> bool {
-        let has_matched = self.matched.len() >= PEERS_TO_MATCH && self.has_matched_afar;
-        self.is_confirmed() || has_matched && !self.started_empty
+        self.is_confirmed() || self.vouchers.suffice() && !self.started_empty
     }
 
     /// A copy for a peer that has asked, unless too many have just had one. It is a patch if we have any of its `bases`.
@@ -371,8 +376,10 @@ mod tests {
         let mut same = Header::default();
         gossip.describe(&mut same);
 
+        // Its own site is all that it asks, so nobody is awaited.
+        let asked = [2, 3].map(ServerId).into();
         let knows = [(2, false), (3, false), (4, true)].map(|(peer, is_afar)| {
-            gossip.compare_with(ServerId(peer), is_afar, &same);
+            gossip.compare_with((ServerId(peer), is_afar), &same, &asked, Duration::ZERO);
             gossip.knows_revocations()
         });
 

@@ -7,6 +7,7 @@ pub(crate) mod patches;
 mod redirects;
 mod restore_notice;
 mod scrubbed;
+mod vouchers;
 
 use std::{sync::Arc, time::Duration};
 

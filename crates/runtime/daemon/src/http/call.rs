@@ -156,7 +156,7 @@ impl Responder<Result<Answer, Refusal>> {
     /// The loop makes pages faster than they can be encoded, so those that wait for that count against the share too.
     pub fn answer_with_data(self, mut answer: Answer, access: &Access) {
         let (scope, layout) = (&self.holder.scope, &access.directory.layout);
-        if let Err(why) = earlier_reports::check_feed(scope, &answer, layout) {
+        if let Err(why) = earlier_reports::check_page(&self.holder, &answer, &access.directory) {
             return drop(self.answer.send(Err(why)));
         }
         scopes::narrow(scope, &mut answer, layout);

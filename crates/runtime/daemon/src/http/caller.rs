@@ -88,8 +88,8 @@ impl Caller {
                 start,
                 limit,
             }) if let first @ 1.. = self.holder.scope.first_report(session) => {
-                let layout = &self.directory()?.layout;
-                let date = earlier_reports::date_in_doubt(&self.holder.scope, layout);
+                let directory = self.directory()?;
+                let date = earlier_reports::date_in_doubt(&self.holder, &directory);
                 earlier_reports::read((session, first), date, start, limit, ask).await?
             }
             _ => ask(request).await?,

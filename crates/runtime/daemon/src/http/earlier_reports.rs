@@ -2,29 +2,60 @@
 //!
 //! They are treated as if they had expired, which every read already allows for.
 //!
-//! All of them were received before the credential's date. But an unsafe recovery gives the numbers of lost reports to
-//! new ones. A read that would withhold one of those is refused, or its reader would never know that it lacks them.
+//! All of them were received before the credential's date. But an unsafe recovery or a restore gives the numbers of lost
+//! reports to new ones. A read that would withhold one of those is refused, or its reader would never know that it lacks them.
 
-use api::{Missing, Scope, Start, WallTime};
-use directory::Layout;
+use api::{Holder, Missing, Scope, Start, WallTime};
+use directory::Directory;
 use server::{Answer, ListedVehicle, Query, Refusal, Request};
 use wire::SessionId;
 
 use super::failure::Unavailable;
 
-/// The date from which no report may be withheld, if the numbers in `scope` may have been given out again.
-pub fn date_in_doubt(scope: &Scope, layout: &Layout) -> Option<WallTime> {
-    (scope.limits().since).filter(|_| layout.unsafe_recoveries.count > 0)
+/// The date from which no report may be withheld, if the numbers in the holder's scope may have been given out again.
+pub fn date_in_doubt(holder: &Holder, directory: &Directory) -> Option<WallTime> {
+    // A restore founds another group, which takes over the old one's keys. Release 0.1.0 restored a group in place.
+    let is_restored = holder.group != directory.group || directory.restoration().is_some();
+    let is_recovered = directory.layout.unsafe_recoveries.count > 0;
+    (holder.scope.limits().since).filter(|_| is_restored || is_recovered)
 }
 
-/// Call it before a page of the feed is narrowed.
-pub fn check_feed(scope: &Scope, answer: &Answer, layout: &Layout) -> Result<(), Unavailable> {
-    let (Answer::Feed(page), Some(date)) = (answer, date_in_doubt(scope, layout)) else {
+/// Call it before a page of the feed or of the list is narrowed.
+pub fn check_page(
+    holder: &Holder,
+    answer: &Answer,
+    directory: &Directory,
+) -> Result<(), Unavailable> {
+    let Some(date) = date_in_doubt(holder, directory) else {
         return Ok(());
     };
-    let mut reports = page.reports.iter();
-    let later = reports.find(|it| it.received >= date && it.seq < scope.first_report(it.session));
-    later.map_or(Ok(()), |it| Err(Unavailable::Renumbered(it.session)))
+    let is_renumbered =
+        |session, seq, received| received >= date && seq < holder.scope.first_report(session);
+    let renumbered = match answer {
+        Answer::Feed(page) => (page.reports.iter())
+            .find(|it| is_renumbered(it.session, it.seq, it.received))
+            .map(|it| it.session),
+        Answer::Vehicles(page) => (page.vehicles.iter())
+            .find(|it| {
+                numbers_and_dates(it)
+                    .any(|(seq, received)| is_renumbered(it.session, seq, received))
+            })
+            .map(|it| it.session),
+        _ => None,
+    };
+    renumbered.map_or(Ok(()), |it| Err(Unavailable::Renumbered(it)))
+}
+
+/// Of a listed vehicle's latest and newest reports, where both number and date are known.
+fn numbers_and_dates(vehicle: &ListedVehicle) -> impl Iterator<Item = (u64, WallTime)> {
+    let [latest, newest] = [&vehicle.latest, &vehicle.newest].map(|it| it.as_ref()?.as_ref().ok());
+    let newest = latest.map(|it| it.making.places_back()).zip(newest);
+    let reports = latest.map(|it| (0, it)).into_iter().chain(newest);
+    reports.map(|(places_back, it)| (number_of(vehicle.summary.reports, places_back), it.received))
+}
+
+fn number_of(reports: u64, places_back: u32) -> u64 {
+    reports.saturating_sub(1 + u64::from(places_back))
 }
 
 /// Stands in for [`Query::Reports`] where the caller begins at report `first`, so that no page is empty or short for what has
@@ -95,7 +126,7 @@ pub fn withhold(scope: &Scope, vehicle: &mut ListedVehicle) {
     let latest = vehicle.latest.as_ref().and_then(|it| it.as_ref().ok());
     let places_back = latest.map_or(u32::MAX, |it| it.making.places_back());
     for (report, places_back) in [(&mut vehicle.latest, 0), (&mut vehicle.newest, places_back)] {
-        let seq = (vehicle.summary.reports).saturating_sub(1 + u64::from(places_back));
+        let seq = number_of(vehicle.summary.reports, places_back);
         if seq < first && matches!(report, Some(Ok(_))) {
             *report = Some(Err(Missing::Withheld));
         }

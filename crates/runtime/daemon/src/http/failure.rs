@@ -56,7 +56,7 @@ pub enum Unavailable {
     )]
     EndedMeanwhile,
     #[error(
-        "an unsafe recovery has given new reports of session {0} the numbers that these credentials withhold; have them \
+        "an unsafe recovery or a restore has given new reports of session {0} the numbers that these credentials withhold; have them \
          issued again with --replace, and a --since just after the reports that were lost"
     )]
     Renumbered(wire::SessionId),
