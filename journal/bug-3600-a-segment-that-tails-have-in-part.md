@@ -18,6 +18,8 @@ A shard that has begun again from its backup salvages only what that backup coun
 | A tail at every flush | It only shortens the four minutes |
 | Have a purge wait for such tails, and name them | The erasure's 30 days would then rest on the operator |
 
+We first put that record into a reader's answer too, and so changed a message that servers send each other. The golden bytes caught it.
+
 **What it costs.** The gap that `status` and readers are told of has all of the segment's dates, though its first reports can be read. Each purge reads and sends such tails again, until they expire.
 
 **What is left.** A part is salvaged once, and its reports of a session must be consecutive. So if a tail in the middle is missing or damaged, or was sent after an erasure that the survivors lack, the group serves none of that segment. The other tails stay.

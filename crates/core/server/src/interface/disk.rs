@@ -472,7 +472,7 @@ pub enum Found {
     Lost { segment: SegmentId, part: Piece },
     /// The part can be read, but has [lost](directory::LostReports) this session's reports.
     LostAlone {
-        lack: directory::Lack,
+        session: SessionId,
         flushes: Range<u64>,
     },
     /// What comes next is, or may be, in the archive, which was not asked or did not answer.

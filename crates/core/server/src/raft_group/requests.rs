@@ -149,12 +149,13 @@ impl RaftGroup {
     /// Whether both the directory and the log's own leader say that this replica is no longer needed, so that
     /// no false directory can delete anything. Until the leader has said so, this asks it.
     pub fn may_be_discarded(&mut self, cx: &Context, rpc: &mut Rpc) -> bool {
+        self.has_left_as_a_fork |= self.replica.has_forked();
         if cx
             .layout()
             .placement(self.log)
             .is_some_and(|placement| placement.holders.contains(&cx.me))
         {
-            self.has_left = false;
+            (self.has_left, self.has_left_as_a_fork) = (false, false);
         } else if !self.has_left && cx.now >= self.next_discard_ask {
             self.next_discard_ask = cx.now + ASK_TO_DISCARD_INTERVAL;
             rpc.notify(cx, self.log, Call::MayDiscard);
@@ -165,9 +166,13 @@ impl RaftGroup {
             && self.writes_in_flight.is_empty()
     }
 
+    pub fn has_forked(&self) -> bool {
+        self.has_left_as_a_fork || self.replica.has_forked()
+    }
+
     /// The rightful leader knows nothing of what a fork has acknowledged. So that stays for the operator, or until it expires.
     fn may_be_the_last_copy(&self, cx: &Context) -> bool {
         let has_expired = |it: &Shard| it.has_only_expired_reports(&self.replica, cx);
-        self.replica.has_forked() && !self.shard().is_some_and(has_expired)
+        self.has_forked() && !self.shard().is_some_and(has_expired)
     }
 }

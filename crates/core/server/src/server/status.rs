@@ -98,7 +98,7 @@ impl Server {
         let forked = self
             .raft_groups
             .iter()
-            .filter(|(_, raft_group)| raft_group.replica.has_forked())
+            .filter(|(_, raft_group)| raft_group.has_forked())
             .map(|(&log, _)| log);
         let replicas = self.raft_groups.keys().chain(self.unlisted.keys());
         let replicas = replicas.chain(self.discarding.iter().map(|(log, _)| log));

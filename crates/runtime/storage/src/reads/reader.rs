@@ -496,7 +496,7 @@ impl<'a> Reader<'a> {
             it.lack.may_include(session, seq) && !is_later
         })?;
         Some(Found::LostAlone {
-            lack: lost.lack,
+            session,
             flushes: lost.flushes.clone(),
         })
     }

@@ -477,8 +477,18 @@ impl Reads {
                 Ok(page) => self.answer_feed(read, page, state, index, rpc),
                 Err(refusal) => self.answer(read, Err(refusal), rpc),
             },
-            (_, Found::LostAlone { lack, flushes }) if flushes.end <= state.manifest.flushes() => {
-                let gap = state.gap_of(self.shard, &lack, flushes);
+            (_, Found::LostAlone { session, flushes })
+                if flushes.end <= state.manifest.flushes() =>
+            {
+                let mut lost = state.manifest.lost_reports_in(flushes.clone());
+                let listed = lost.find(|it| it.flushes == flushes && it.lack.is_about(session));
+                let alone = directory::Lack {
+                    session,
+                    below: u64::MAX,
+                    asked: None,
+                    is_exact: false,
+                };
+                let gap = state.gap_of(self.shard, &listed.map_or(alone, |it| it.lack), flushes);
                 self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc)
             }
             (OnDisk::Seek(seek, _), Found::Reports(reports)) if !reports.is_empty() => {

@@ -249,7 +249,8 @@ impl Leader {
         let mail_before =
             self.erase_mail_as_asked(session, (asked.below, mail_before), scope, is_new, view, cx);
         // It may add nothing to the root's own history, and yet their folders need a purge.
-        let needs_a_purge = asked.all_before == Asked::WITHOUT_A_CUT
+        let needs_a_purge = (asked.all_before == Asked::WITHOUT_A_CUT
+            || last_cut == Some(Asked::WITHOUT_A_CUT) && scope != ErasureScope::Numbered)
             && !(view.state.manifest.erasures.of(session)).any(|it| it.asked.includes(&asked));
         let mail_before = mail_before.max(self.mail_to_purge(None, needs_a_purge));
         if is_new || mail_before > WallTime(0) {
