@@ -38,6 +38,8 @@ const ERAS_REMEMBERED: usize = 16;
 const PACE_INTERVAL: Duration = Duration::from_millis(100);
 /// A server that hears some peer this often is in touch, and learns from their stamps whether its own pace is slow.
 const IN_TOUCH_WITHIN: Duration = Duration::from_secs(2);
+/// An older stamp may have waited in a queue, and says nothing of our pace.
+const FRESH_WITHIN: Duration = Duration::from_millis(100);
 const DAY: Duration = Duration::from_secs(86_400);
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
@@ -291,10 +293,11 @@ impl Clock {
     /// A wall clock that is being slewed looks just like a slow pace. So a server that turns out to have been in touch
     /// gives back what it has made up.
     fn prefer_peers_to_the_wall_clock(&mut self, now: Duration) {
-        let (true, before) = self.heard else {
+        let age = Duration::from_nanos(self.nanos(now).saturating_sub(self.heard_ns));
+        if !std::mem::take(&mut self.heard.0) || age > FRESH_WITHIN {
             return;
-        };
-        self.heard = (false, Some(now));
+        }
+        let before = self.heard.1.replace(now);
         let made_up = std::mem::take(&mut self.made_up);
         if let Some((_, set_at)) = &mut self.date
             && before.is_some_and(|it| now.saturating_sub(it) <= IN_TOUCH_WITHIN)
