@@ -1,4 +1,7 @@
-"""A group makes a fresh rekey, and later splits a shard. A rehearsal of it must answer, and be able to split in its turn."""
+"""A group makes a fresh rekey, and later splits a shard. A rehearsal of it must answer, and be able to split in its turn.
+With `roll`, it replaces its root key instead of that rekey."""
+
+import sys
 
 from group import need, verdict
 from restore_rig import Fleet, Restored
@@ -7,7 +10,13 @@ from stores_rig import until
 group = Fleet([1] * 5).found().with_archive()
 group.enroll("van")
 need(group.report("van", ["before"]), "an ack")
-group.must("rekey", "--fresh")
+group.must(
+    *(
+        ("root", "roll", f"{group.dir}/successor/root-1.key", "--yes")
+        if "roll" in sys.argv
+        else ("rekey", "--fresh")
+    )
+)
 group.must("split", 0)
 need(group.report("van", ["after"], patience=60), "an ack")
 group.await_archived()

@@ -65,38 +65,48 @@ impl Authority {
         Self::new(paths, founding, plan, handshake_key)?.write_group(&first_series)
     }
 
-    /// Writes a first root, its successor and the secrets that go with them. Returns that root's first series.
+    /// Writes the root that signs `series`, its successor and the secrets that go with them, and returns that series.
+    /// A series bears its root's number, so any earlier roots are made too, only to hand over.
     pub(crate) fn create_roots(
         paths: &Paths,
         passphrase: Option<Passphrase>,
         series: u16,
     ) -> Result<SeriesSecret, Error> {
-        let (root, successor) = (
-            Root::create(0, &paths.root_key(), passphrase.clone())?,
-            Root::create(1, &paths.successor_key(1), passphrase)?,
-        );
+        let id = KeyId {
+            series,
+            date: today(),
+        };
+        let create = |number: u8| {
+            let file = match number == id.root_number() {
+                true => paths.root_key(),
+                false => paths.successor_key(number),
+            };
+            let root = Root::create(number, &file, passphrase.clone())?;
+            if number < id.root_number() {
+                fs::remove_file(&file).map_err(Error::io("delete", &file))?;
+            }
+            Ok(root)
+        };
+        let last = (id.root_number().checked_add(1)).ok_or(Error::NoRootsLeft)?;
+        let roots = (0..=last).map(create).collect::<Result<Vec<_>, Error>>()?;
+        let (root, successor) = (&roots[roots.len() - 2], &roots[roots.len() - 1]);
         files::write_public(
             &paths.root_certificates(),
             &(root.certificate()? + &successor.certificate()?),
         )?;
-        files::write_secret_json(&paths.rollovers(), &Vec::<SignedHandshakeKey>::new())?;
+        let rollovers = (roots[1..].windows(2)).map(|it| it[0].rollover(it[1].public()));
+        files::write_secret_json(&paths.rollovers(), &Vec::from_iter(rollovers))?;
         files::write_secret_json(
             &paths.simulation_secret(),
             &Secret::random(&mut rand::rng()),
         )?;
         let lineage = Lineage {
-            root: root.public(),
-            successor: successor.public(),
+            root: roots[0].public(),
+            successor: roots[1].public(),
             pass_key: PassKey(Secret::random(&mut rand::rng())),
         };
         files::write_secret_json(&paths.lineage(), &lineage)?;
-        Ok(root.series_secret(
-            KeyId {
-                series,
-                date: today(),
-            },
-            successor.public(),
-        ))
+        Ok(root.series_secret(id, successor.public()))
     }
 
     pub(crate) fn create_folder(paths: &Paths) -> Result<(), Error> {

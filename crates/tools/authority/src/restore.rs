@@ -195,9 +195,11 @@ impl OldAuthority {
             founding.layout.clone(),
             draft.plan.rekey_period_s,
         );
-        (founding.root, founding.successor) = (own.root, own.successor);
+        let lineage = Lineage::read(paths)?;
+        (founding.root, founding.successor) = (lineage.root, lineage.successor);
         (founding.schedule, founding.seeds, founding.signed) =
             (own.schedule, own.seeds, own.signed);
+        founding.signed.rollovers = files::read_json(&paths.rollovers())?;
         founding.signed.series = Some(*draft.series.handshake_key());
         draft.credentials = CredentialList::default();
         self.write(paths, draft)

@@ -11,7 +11,7 @@ use std::{
 use api::{Credentials, Ended, Identity, credentials::ROOT_FILE};
 use directory::{Credential, CredentialList, Statements};
 use orders::{Current, Folder, rollover::Records};
-use wire::{KeyId, SignedHandshakeKey};
+use wire::SignedHandshakeKey;
 
 use crate::{Authority, Error, Paths, files, read_credential_list, root::Root};
 
@@ -249,11 +249,6 @@ fn name_the_next(
         &(in_force + &next.certificate()?),
     )?;
 
-    // It only leads vehicles on to the next key, so its secret is thrown away.
-    let id = KeyId {
-        series: KeyId::first_series_of(root.number),
-        date: 0,
-    };
-    rollovers.push(*root.series_secret(id, next.public()).handshake_key());
+    rollovers.push(root.rollover(next.public()));
     files::write_secret_json(&paths.rollovers(), &rollovers)
 }

@@ -86,6 +86,15 @@ impl Root {
         Ok(self.series_secret(next, successor))
     }
 
+    /// The key by which it takes over. That only leads vehicles on to the next key, so its secret is thrown away.
+    pub fn rollover(&self, successor: RootPublic) -> wire::SignedHandshakeKey {
+        let id = KeyId {
+            series: KeyId::first_series_of(self.number),
+            date: 0,
+        };
+        *self.series_secret(id, successor).handshake_key()
+    }
+
     /// Certifies the store key of `series`.
     pub fn set_terms(&self, series: SeriesSecret, terms: StoreTerms) -> SeriesSecret {
         let SeriesSecret { handshake, secret } = series;

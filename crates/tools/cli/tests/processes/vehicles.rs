@@ -36,7 +36,7 @@ fn status_names_a_vehicle_that_goes_on_sending_when_revoked_and_one_that_is_bein
     assert_mentions(&status(), &["stolen-van (revoked)"]);
 
     group.run("erase stolen-van --yes");
-    assert_mentions(&status(), &["(stolen-van)", "erase stolen-van --now"]);
+    assert_mentions(&status(), &["(stolen-van)", "wrenfield purge stolen-van"]);
     assert_mentions(&group.run("vehicles --latest"), &["(erased)"]);
 }
 
