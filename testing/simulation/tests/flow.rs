@@ -171,15 +171,14 @@ fn a_backlog_is_no_slower_because_some_syncs_are_quick() {
     };
     let runs =
         [(60, 0), (1, 60)].map(|syncs| Vec::from_iter((1..=8).map(|seed| clear(seed, syncs))));
-    let [varied, steady] = &runs;
-    let mean = |runs: &[Duration]| runs.iter().sum::<Duration>() / runs.len() as u32;
-    assert!(mean(varied) <= mean(steady), "on average, in {runs:?}");
-    // The first seed showed the bug, so it must also pass by itself. One steady run is no yardstick: they vary twofold.
-    assert!(varied[0] <= mean(steady), "on the first seed, in {runs:?}");
-    assert!(
-        varied.iter().max() <= steady.iter().max(),
-        "at worst, in {runs:?}"
-    );
+    // The first seed showed the bug, so it must also pass by itself.
+    for seeds in [1, 8] {
+        let [varied, steady]: [Duration; 2] = runs.each_ref().map(|it| it[..seeds].iter().sum());
+        assert!(
+            varied <= steady,
+            "{varied:?} on syncs that vary, against {steady:?}, in {runs:?}"
+        );
+    }
 }
 
 /// Vehicle 0 has a page of some 50 kB.

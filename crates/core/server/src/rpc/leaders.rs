@@ -46,8 +46,6 @@ struct Route {
     to: Option<ServerId>,
     /// The first request since a leader last answered.
     waiting_since: Option<Duration>,
-    /// All those since then have been calls for status.
-    awaits_only_status: bool,
     answered_at: Option<Duration>,
     /// The leader that we last gave up on, and when.
     avoided: Option<(ServerId, Duration)>,
@@ -124,7 +122,6 @@ impl Leaders {
         &mut self,
         log: LogId,
         placement: &Placement,
-        is_for_status: bool,
         cx: &Context,
         neighbour: impl FnOnce(usize) -> Option<ServerId>,
     ) -> ServerId {
@@ -133,8 +130,6 @@ impl Leaders {
             .to
             .filter(|to| placement.holders.contains(to))
             .unwrap_or(placement.target[0]);
-        route.awaits_only_status =
-            is_for_status && (route.awaits_only_status || route.waiting_since.is_none());
         let is_silent = now >= *route.waiting_since.get_or_insert(now) + request_timeout(cx);
         if route
             .neighbour
@@ -182,13 +177,6 @@ impl Leaders {
             .neighbour
             .take_if(|(neighbour, _)| *neighbour != through);
         route.follow(leader, now)
-    }
-
-    pub fn gave_status(&mut self, log: LogId) {
-        let route = self.of(log);
-        if route.awaits_only_status {
-            route.waiting_since = None;
-        }
     }
 
     /// A replica says that `leader` leads in `term`. Returns what to resend.
