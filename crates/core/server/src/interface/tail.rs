@@ -157,6 +157,8 @@ impl TailName {
     pub fn is_believed(&self, state: &State, cure: SeriesRank) -> bool {
         self.key >= cure
             || self.cut_after(state).is_some()
+            // A purge has written it again since the cut, and no segment is left to send it from under a later key.
+            || state.manifest.cuts.iter().any(|it| self.from < it.at) && self.has_lost_reports_of(state)
             || !state.manifest.cuts.is_empty() && !self.is_of(state)
     }
 
