@@ -22,3 +22,15 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `2e9a89fd` | 28 cores, at a load of 90 to 200 from other work | 41 | 1,307, 3, 31 | A new case had no cost, and a public comment linked a private item. The third was real and rare: [bug 3800](bug-3800-a-refusal-was-forgotten-for-a-later-silence.md) |
 | `f2d234bb` | 32 cores, with other work beside it | Stopped after 7 | None had failed | It was stopped to take in the fix of [bug 3810](bug-3810-an-empty-span-ends-at-the-blackout.md) |
 | `47f6464b` | 32 cores, with other work beside it at first | 24 | 1,311, 1, 32 | A script copied its disks before one shard had made its first backup, so its restore was rightly refused. It now waits for those. A second reader found it as strict, and inferred the race from the code |
+| `73f4c301` | 32 cores, at a load of 90 to 220 from other work | 35 | 1,403, 18, 34 | Nine new cases had no cost. Three faults came of new fixes: a message's released format had changed, no rehearsal answered after a root roll ([bug 4085](bug-4085-a-rehearsal-never-answered.md)), and a slow server dated reports early ([bug 4052](bug-4052-a-fast-wall-clock-dragged-dates.md)). Two overloads failed with [a fix that was then undone](bug-4400-a-call-for-status-has-a-leader-taken-for-silent.md), and one with a vehicle's new back-off, which was mended. A test expected the old advice to erase again, and two new tests depended on timing. The rest are [below](#untraced-at-73f4c301) |
+
+## Untraced at 73f4c301
+
+These failed at that commit and pass at later ones, whose events differ. That does not show that their causes are gone.
+
+| What | How it failed | What is known |
+|---|---|---|
+| Storm 313 | A minute after a lost zone returned, `status` still said that shard 6 was moving | Its five voters were caught up, with no learner. `status` says the same of a log that waits for its turn to leave a zone. The planner had not changed |
+| Storm 286 | "The feed is stuck", after a flood of backlogs | It looks like [the audit's slow reader](a-storm-whose-reader-was-slow.md). Its pages were not counted |
+| Storm 109 | A vehicle held reports through 15 s of calm | It sent nothing for 20 s after two late answers. [The vehicle's back-off](bug-4002-retries-kept-a-shared-link-full.md) was changed afterwards, but that seed no longer has the same faults |
+| `after_a_restore_names_remain_and_a_latest_report_that_was_not_archived_is_said_to_be_lost` | One archived latest report was `Unavailable` just after a restore | Nothing |
