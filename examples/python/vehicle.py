@@ -277,6 +277,7 @@ class Vehicle:
         if packet.number not in self.ticket.answered:  # A replay says nothing of the way.
             self.ticket.answered.add(packet.number)
             is_a_queue = self._queued_s > QUEUED_FROM_S and now >= self._queued_at + QUEUED_FROM_S
+            is_a_queue &= packet.number == max(self.ticket.answered)  # Paused servers answer in no order.
             most_s = LONGEST_QUEUE_S if is_a_queue else max(LONGEST_PAUSE_S, self._queued_s)
             self._queued_s, self._queued_at = min(now - sent_at(packet), most_s), now
             if self._in_flight and (wait_s := self._least_wait_s()):

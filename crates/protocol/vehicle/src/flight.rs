@@ -395,7 +395,7 @@ impl Flight {
     pub fn on_other_answer(&mut self, path: Path, took: Duration, now: Duration) {
         self.steering.worked(path, now);
         self.steering.on_round_trip(took);
-        self.round_trip.on_answer(took, now);
+        self.round_trip.on_answer(took, false, now);
     }
 
     pub fn is_out_of_coverage(&self) -> bool {
@@ -432,7 +432,9 @@ impl Flight {
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
         if !mem::replace(&mut self.packets[index].was_answered, true) {
-            (self.round_trip).on_answer(now.saturating_sub(answered.packet.sent_at), now);
+            let was_overtaken = self.packets[index + 1..].iter().any(|it| it.was_answered);
+            let took = now.saturating_sub(answered.packet.sent_at);
+            self.round_trip.on_answer(took, was_overtaken, now);
             if is_refusal(&ack) || !self.retry_at.is_zero() && now < self.retry_at + FORGOTTEN_AFTER
             {
                 self.round_trip.blame_the_group();

@@ -75,12 +75,16 @@ impl RoundTrip {
         (self.sampled_at_s, self.slow_s) = (now.as_secs() as u16, 0);
     }
 
-    /// Any packet has had its first answer.
-    pub fn on_answer(&mut self, took: Duration, now: Duration) {
-        // The answers that a pause has held up come together, and those from a queue as far apart as their packets went.
+    /// Any packet has had its first answer. It `was_overtaken` if a later one has had its own.
+    pub fn on_answer(&mut self, took: Duration, was_overtaken: bool, now: Duration) {
+        // The answers that a pause has held up come together, and those from a queue in order, as far apart as their
+        // packets went. Those of several paused servers come apart too, but in no order.
         let now_ms = now.as_millis() as u16;
         let since_ms = now_ms.wrapping_sub(mem::replace(&mut self.queued_at_ms, now_ms));
-        let most = match self.is_queued() && Duration::from_millis(since_ms.into()) >= QUEUED_FROM {
+        let most = match self.is_queued()
+            && !was_overtaken
+            && Duration::from_millis(since_ms.into()) >= QUEUED_FROM
+        {
             true => LONGEST_QUEUE,
             false => LONGEST_PAUSE.max(self.queued()),
         };
@@ -227,4 +231,26 @@ impl Backoff {
 
 pub(crate) fn up_to(most: Duration, rng: &mut impl Rng) -> Duration {
     Duration::from_micros(rng.random_range(0..=most.as_micros() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 4401.
+    #[test]
+    fn servers_that_resume_one_after_another_are_not_taken_for_a_queue() {
+        let queued_after = |were_overtaken| {
+            let mut round_trip = RoundTrip::default();
+            for (took_s, at_s) in [(8, 28), (14, 31), (20, 35)] {
+                let [took, now] = [took_s, at_s].map(Duration::from_secs);
+                round_trip.on_answer(took, were_overtaken, now);
+            }
+            round_trip.queued()
+        };
+        assert_eq!(
+            [false, true].map(queued_after),
+            [LONGEST_QUEUE, LONGEST_PAUSE]
+        );
+    }
 }
