@@ -24,6 +24,7 @@ The aim is that 19 runs of 20 pass, in 20 minutes on 32 cores. Every whole run i
 | `47f6464b` | 32 cores, with other work beside it at first | 24 | 1,311, 1, 32 | A script copied its disks before one shard had made its first backup, so its restore was rightly refused. It now waits for those. A second reader found it as strict, and inferred the race from the code |
 | `73f4c301` | 32 cores, at a load of 90 to 220 from other work | 35 | 1,403, 18, 34 | Nine new cases had no cost. Three faults came of new fixes: a message's released format had changed, no rehearsal answered after a root roll ([bug 4085](bug-4085-a-rehearsal-never-answered.md)), and a slow server dated reports early ([bug 4052](bug-4052-a-fast-wall-clock-dragged-dates.md)). Two overloads failed with [a fix that was then undone](bug-4400-a-call-for-status-has-a-leader-taken-for-silent.md), and one with a vehicle's new back-off, which was mended. A test expected the old advice to erase again, and two new tests depended on timing. The rest are [below](#untraced-at-73f4c301) |
 | `7a4eef66` | 32 cores, with other work beside it | Stopped before its last jobs with servers | 3 had failed | A script broke a lint, a fixed case was also listed as open, and storm 18 met [bug 4401](bug-4401-paused-servers-were-taken-for-a-queue.md) |
+| `124004b6` | 32 cores | Stopped after 12 | 1 had failed | The first fix of bug 4401 cost the slowest radio too many bytes |
 
 ## Untraced at 73f4c301
 

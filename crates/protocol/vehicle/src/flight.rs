@@ -432,8 +432,11 @@ impl Flight {
             is_too_late: now > self.packets[index].sent_at + ACK_KEY_LIFE,
         };
         if !mem::replace(&mut self.packets[index].was_answered, true) {
-            let was_overtaken = self.packets[index + 1..].iter().any(|it| it.was_answered);
             let took = now.saturating_sub(answered.packet.sent_at);
+            // A slow radio's jitter reorders packets that went close together.
+            let well_after = answered.packet.sent_at + took / 8;
+            let was_overtaken =
+                (self.packets.iter()).any(|it| it.was_answered && it.sent_at > well_after);
             self.round_trip.on_answer(took, was_overtaken, now);
             if is_refusal(&ack) || !self.retry_at.is_zero() && now < self.retry_at + FORGOTTEN_AFTER
             {

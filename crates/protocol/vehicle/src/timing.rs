@@ -75,7 +75,7 @@ impl RoundTrip {
         (self.sampled_at_s, self.slow_s) = (now.as_secs() as u16, 0);
     }
 
-    /// Any packet has had its first answer. It `was_overtaken` if a later one has had its own.
+    /// Any packet has had its first answer. It `was_overtaken` if one that went well after it has had its own.
     pub fn on_answer(&mut self, took: Duration, was_overtaken: bool, now: Duration) {
         // The answers that a pause has held up come together, and those from a queue in order, as far apart as their
         // packets went. Those of several paused servers come apart too, but in no order.
